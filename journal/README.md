@@ -36,6 +36,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [returns-refills-and-denials](returns-refills-and-denials.md) | A return is a linked deposit, a refill is the repayment put back, and refused draws are counted at the commit. | |
 | [deadlines](deadlines.md) | Harrowgate enforces one time to settle, with a mark that never falls and a cut-off for each block. | |
 | [one-home-for-the-holds](one-home-for-the-holds.md) | The ledger's rules are a crate with named forks, and one module owns the hold list. | |
+| [edits-on-notice](edits-on-notice.md) | Show builders each edit first, and apply it where their predictions knew of it. The lead's calls go on one stream. | |
 
 ## The chain's rules
 

@@ -7,6 +7,7 @@ mod ends;
 mod holds;
 mod io;
 mod lead;
+mod old_notices;
 mod pace;
 mod predictor;
 mod presence;
@@ -26,7 +27,7 @@ use backlog::Backlog;
 use book::Book;
 use commit::Committer;
 use ends::{Ends, LostEnds};
-use holds::Holds;
+use holds::{Holds, Leave};
 use pace::Pace;
 use predictor::Predictions;
 use provers::{Provers, Wanted};
@@ -101,7 +102,9 @@ impl Builder {
         // chain seals each block that the list has whole. A list cut back shows as blocks superseded.
         let events = self.execute(now_ms, extends_list)?;
         events.iter().for_each(|event| self.observe(now_ms, event));
-        self.holds.send(now_ms, &self.chain, extends_list, &mut self.requests);
+        let copy = self.book.version().map(|version| (version, self.book.newest_notice()));
+        let leave = Leave { is_due: extends_list, holds_lead: self.turn.holds_lead(), copy };
+        self.holds.send(now_ms, &self.chain, leave, &mut self.requests);
 
         self.post_blocks(now_ms);
         if !self.holds.is_barred() && !self.chain.is_behind_ledger() {
@@ -118,6 +121,7 @@ impl Builder {
     }
 
     pub fn on_sources(&mut self, batch: SourceBatch) {
+        self.turn.on_notices(batch.notices);
         self.book.on_sources(batch);
     }
 
@@ -131,7 +135,7 @@ impl Builder {
     /// Every request must get exactly one reply.
     pub fn on_reply(&mut self, now_ms: u64, reply: Reply) {
         match reply {
-            Reply::Extended(call, answer) => {
+            Reply::Continued(call, answer) => {
                 self.holds.on_reply(now_ms, &mut self.chain, &call, answer)
             }
             Reply::SettledIds(answer) => self.book.on_settled(now_ms, answer),
@@ -254,6 +258,7 @@ impl Builder {
         let amendment = predictor::due_amendment(&self.chain);
         self.chain.advance_with(&mut Predictions {
             book: &mut self.book,
+            predicted: &mut self.holds.predicted,
             judges_legs,
             closes_block: predicts,
             ends,

@@ -1,6 +1,9 @@
 //! Where allocations are kept: open ones in memory, ended ones in `closed`.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Bound,
+};
 
 use alloy_primitives::{B256, map::B256Map};
 use kestrel_machine::{Bytes, ReadTables, Tables, decode, encode};
@@ -219,6 +222,12 @@ impl Book {
     /// The allocation that has been due to expire for longest.
     pub fn first_overdue(&self, now_ms: u64) -> Option<B256> {
         self.expiries.first().filter(|(at_ms, _)| *at_ms <= now_ms).map(|(_, id)| *id)
+    }
+
+    /// The first such allocation after `after`, each with its time.
+    pub fn next_overdue(&self, after: (u64, B256), now_ms: u64) -> Option<(u64, B256)> {
+        let mut later = self.expiries.range((Bound::Excluded(after), Bound::Unbounded));
+        later.next().filter(|(at_ms, _)| *at_ms <= now_ms).copied()
     }
 
     /// Whether an edit has waited for as long as it may.

@@ -8,6 +8,7 @@ use kestrel_protocol::{
     holds::{ExtendHolds, Extended, Object, ReportOrder, StoredExtension},
     ledger::{LogRecovery, Recovery, Verdict},
     mandates::{Mandate, NewKey, Refusal, Seal, Signed},
+    notices::{ContinueHolds, Continued},
     undone::KeepRefused,
 };
 use serde::{Deserialize, Serialize};
@@ -59,7 +60,7 @@ pub enum Command {
     ProvingLate,
     Retain(Step),
     Migrate(OldRows),
-    /// `Writes` or `Extend`, whose IDs have been looked up already.
+    /// `Writes`, `Extend` or `Continue`, whose IDs have been looked up already.
     Screened(Screened, Box<Command>),
     BeginVersion3,
     /// See [`NoteLogRecovery`](kestrel_protocol::ledger::NoteLogRecovery).
@@ -81,6 +82,10 @@ pub enum Command {
     },
     KeepRefused(Extensible<KeepRefused>),
     CarryDeadlinesOver(Extensible<LostDeadlines>),
+    Continue {
+        builder: String,
+        call: Box<Extensible<ContinueHolds>>,
+    },
 }
 
 /// Here and in [`Suspension`], `participant` is the one that the topology lists for the calling verifier.
@@ -117,6 +122,7 @@ pub enum Reply {
     Commit(Verdict),
     /// To `SetMandate` and `ReplaceKey`.
     Statement(Result<(), Refusal>),
+    Continue(Continued),
 }
 
 impl Ledger {
@@ -146,7 +152,10 @@ impl Ledger {
                     .collect(),
             ),
             Command::Extend { builder, call } => {
-                Reply::Extend(self.extend(builder, call, screened, tables))
+                Reply::Extend(self.extend(builder, call, &[], screened, tables))
+            }
+            Command::Continue { builder, call } => {
+                Reply::Continue(self.continue_holds(builder, call.into_inner(), screened, tables))
             }
             Command::Object { participant, call } => {
                 self.object(participant, call, tables);
@@ -272,6 +281,11 @@ impl Reply {
     pub fn extended(self) -> Extended {
         let Self::Extend(extended) = self else { self.mismatched() };
         extended
+    }
+
+    pub fn continued(self) -> Continued {
+        let Self::Continue(continued) = self else { self.mismatched() };
+        continued
     }
 
     pub fn verdict(self) -> Verdict {

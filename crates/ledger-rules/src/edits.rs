@@ -29,6 +29,23 @@ impl Allocation {
             _ => Some(self.owner),
         }
     }
+
+    /// Records what the edit wants, for [`Allocation::resolve`] to complete. It moves no cash.
+    pub(super) fn ask(&mut self, edit: Edit) -> Result<(), CommandError> {
+        let reducible = self.amount - self.reducing;
+        match edit {
+            Edit::TopUp(0) | Edit::Reduce(0) => return Err(CommandError::ZeroAmount),
+            Edit::Revoke | Edit::CancelDeposit => self.close(Closure::Revoke),
+            _ if self.closure.is_some() => return Err(CommandError::AllocationClosing),
+            Edit::Accept => (self.accepted, self.withdrawing_acceptance) = (true, false),
+            Edit::WithdrawAcceptance => self.withdrawing_acceptance = self.accepted,
+            // No bank has the cash for an amount that would overflow.
+            Edit::TopUp(amount) => self.amount = self.amount.saturating_add(amount),
+            Edit::Reduce(amount) if amount <= reducible => self.reducing += amount,
+            Edit::Reduce(_) => return Err(CommandError::AllocationInsufficient { reducible }),
+        }
+        Ok(())
+    }
 }
 
 impl Ledger {
@@ -88,42 +105,21 @@ impl Ledger {
     ) -> Result<Done, CommandError> {
         let mut allocation = self.editable(bank, id, edit, tables)?;
         let before = allocation;
-        match edit {
-            Edit::TopUp(0) | Edit::Reduce(0) => return Err(CommandError::ZeroAmount),
-            Edit::Revoke | Edit::CancelDeposit => allocation.close(Closure::Revoke),
-            _ if allocation.closure.is_some() => return Err(CommandError::AllocationClosing),
-            Edit::Accept => {
-                (allocation.accepted, allocation.withdrawing_acceptance) = (true, false);
-                if allocation != before {
-                    self.tell_parties(
-                        id,
-                        &allocation,
-                        (Kind::Accepted, 0),
-                        SettledLeg::None,
-                        tables,
-                    );
-                }
-            }
-            Edit::WithdrawAcceptance => allocation.withdrawing_acceptance = allocation.accepted,
+        let asked = allocation.ask(edit);
+        if let (Edit::Reduce(amount), None) = (edit, before.closure) {
+            self.check_places(amount)?;
+        }
+        asked?;
+        let told = match edit {
+            Edit::Accept if allocation != before => Some((Kind::Accepted, 0)),
             Edit::TopUp(amount) => {
                 self.set_aside(bank, amount)?;
-                allocation.amount += amount;
-                self.tell_parties(
-                    id,
-                    &allocation,
-                    (Kind::ToppedUp, amount),
-                    SettledLeg::None,
-                    tables,
-                );
+                Some((Kind::ToppedUp, amount))
             }
-            Edit::Reduce(amount) => {
-                self.check_places(amount)?;
-                let reducible = allocation.amount - allocation.reducing;
-                if amount > reducible {
-                    return Err(CommandError::AllocationInsufficient { reducible });
-                }
-                allocation.reducing += amount;
-            }
+            _ => None,
+        };
+        if let Some(told) = told {
+            self.tell_parties(id, &allocation, told, SettledLeg::None, tables);
         }
         if allocation != before {
             let may_wait = !matches!(edit, Edit::Accept | Edit::TopUp(_));
@@ -152,7 +148,8 @@ impl Ledger {
         if allocation.editor(edit) != Some(bank) {
             return Err(CommandError::Forbidden);
         }
-        if !allocation.ended && allocation.is_overdue(self.now_ms) {
+        // On notice, an expiry has its own place in the queue.
+        if !allocation.ended && allocation.is_overdue(self.now_ms) && !self.are_notices_on() {
             allocation = self.expire(id, tables);
         }
         match allocation.state() {

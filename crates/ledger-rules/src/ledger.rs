@@ -33,7 +33,7 @@ use super::{
 
 /// Further expiries wait for the next command, so that a mass expiry stalls nobody. An edit looks
 /// at the time for itself, and a leg at its transaction's timestamp, so neither slips in meanwhile.
-const MAX_EXPIRIES_PER_COMMAND: usize = 1024;
+pub(super) const MAX_EXPIRIES_PER_COMMAND: usize = 1024;
 
 /// A commit changes thousands of rows. Writing them in the commands that follow it, this many
 /// at a time, keeps any one edit from waiting for all of them.
@@ -246,6 +246,7 @@ impl Ledger {
     /// Does what has fallen due before a command.
     pub(super) fn advance(&mut self, now_ms: u64, tables: &mut dyn Tables) {
         self.seen.skipped.note(self.now_ms, now_ms);
+        let step_ms = now_ms.saturating_sub(self.now_ms);
         self.stop_time_at_deadline(now_ms, tables);
         self.now_ms = self.now_ms.max(now_ms);
         self.leave_v1(tables);
@@ -257,8 +258,10 @@ impl Ledger {
             }
             self.restores.review_began_ms.get_or_insert(self.now_ms);
         }
-        self.pass_time_for_holds(tables);
-        if !self.do_edits_wait() {
+        self.pass_time_for_holds(step_ms, tables);
+        if self.are_notices_on() {
+            self.announce_expiries();
+        } else if !self.do_edits_wait() {
             self.expire_overdue(tables);
         }
     }

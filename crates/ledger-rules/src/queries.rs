@@ -112,9 +112,12 @@ impl Ledger {
         self.holds.list().held_legs() + self.v1.held_count()
     }
 
-    /// Whether allocations are due to expire that the next command will close.
+    /// Whether allocations are due to expire that the next command will close, or announce.
     pub fn has_overdue(&self) -> bool {
-        !self.do_edits_wait() && self.book.first_overdue(self.now_ms).is_some()
+        match self.are_notices_on() {
+            true => self.next_to_expire().is_some(),
+            false => !self.do_edits_wait() && self.book.first_overdue(self.now_ms).is_some(),
+        }
     }
 
     /// Starts a read of a party's updates past number `after`.

@@ -199,11 +199,8 @@ impl Ledger {
     /// What a builder is told, if no block may open and the frozen rules would still open one.
     pub fn reply_while_closed(&self) -> Option<Extended> {
         let is_closed = self.is_closed() && !self.has(Fork::ReviewOpensNoBlock);
-        (is_closed || self.awaits_activation()).then(|| Extended {
-            answers: Vec::new(),
-            stopped: Some(Stopped::ClosedForReview),
-            sources_version: self.book.changes.version(),
-        })
+        (is_closed || self.awaits_activation())
+            .then(|| self.stop_extension(Stopped::ClosedForReview))
     }
 
     /// The recovery under review, if its lost history has yet to be looked at.

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use alloy_primitives::{B256, map::B256Set};
 use kestrel_protocol::judge::{FollowSources, SourceBatch};
 
-use super::{Allocation, Ledger, book::SHARDS};
+use super::{Ledger, book::SHARDS};
 
 /// About 17 MiB. A builder that is further behind starts again from a snapshot.
 const CHANGES_KEPT: usize = 1 << 19;
@@ -22,7 +22,8 @@ const SOURCES_PER_PAGE: usize = 4_096;
 #[derive(Clone, Debug, Default)]
 pub(super) struct Changes {
     version: u64,
-    /// The source that each changed, or `None` for a new bank, a freeze or a new head. It is not stored.
+    /// The source that each changed, or `None` for a new bank, a freeze, a new head or an unshown
+    /// notice. It is not stored.
     latest: VecDeque<Option<B256>>,
 }
 
@@ -75,7 +76,8 @@ impl SourceFeed {
     pub fn next(&mut self, ledger: &Ledger) -> SourceBatch {
         let (book, head) = (&ledger.book, ledger.head.number);
         let decimals = ledger.genesis_config.decimals;
-        let mut batch = SourceBatch { head, decimals, ..SourceBatch::default() };
+        let notices = ledger.waiting_notices();
+        let mut batch = SourceBatch { head, decimals, notices, ..SourceBatch::default() };
         let resumable = self.version.filter(|version| book.changes.since(*version).is_some());
         if resumable.is_none() {
             (batch.is_reset, self.shards, self.frozen) = (true, 0, None);
@@ -88,12 +90,13 @@ impl SourceFeed {
         version += changes.len() as u64;
         let mut seen = B256Set::default();
         let changed = changes.flatten().filter(|id| seen.insert(**id));
-        batch.sources.extend(changed.map(|id| (*id, book.open(*id).map(Allocation::source))));
+        let announced = |id: B256| ledger.announced(id, book.open(id)?);
+        batch.sources.extend(changed.map(|id| (*id, announced(*id))));
 
         let page_end = batch.sources.len() + SOURCES_PER_PAGE;
         while self.shards < SHARDS && batch.sources.len() < page_end {
             let shard = book.shard(self.shards);
-            batch.sources.extend(shard.map(|(id, open)| (*id, Some(open.source()))));
+            batch.sources.extend(shard.map(|(id, open)| (*id, ledger.announced(*id, open))));
             self.shards += 1;
         }
 

@@ -6,7 +6,7 @@ use kestrel_net::{CallError, Caller, Net, blocking};
 use kestrel_protocol::{
     Denial, Submission,
     activation::Activate,
-    holds::{ExtendHolds, Extended, MAX_EXTENSION, Object, ProvingLate, ReportOrder, Stopped},
+    holds::{Object, ProvingLate, ReportOrder},
     judge::GetSettledIds,
     ledger::{
         CheckArchived, CheckLegs, GetConfirmers, GetHead, GetReview, GetSettledAt, NoteLogRecovery,
@@ -22,25 +22,17 @@ use metrics::counter;
 use tokio::sync::Mutex;
 
 use crate::{
+    extending,
     outages::Outages,
     participants::participant_of,
     reader::Reader,
-    rules::{
-        Command, Ledger, extension_size, has_only_new_ids, read_context, read_settled_ids,
-        read_settlement,
-    },
+    rules::{Command, Ledger, read_context, read_settled_ids, read_settlement},
 };
-
-/// To look up this many IDs takes less time than to hand them to another thread.
-const FEW_LEGS: usize = 32;
-/// An extension of this size is worth a wait to save replicating it twice.
-const MANY_LEGS: usize = 256;
 
 pub fn serve(net: &Net, replica: &Replica<Ledger>, reader: &Arc<Reader>, outages: Outages) {
     let server =
         Server { replica: replica.clone(), outages: outages.into(), extending: Arc::default() };
-    let this = server.clone();
-    net.handle(move |caller: Caller, call: ExtendHolds| this.clone().extend(caller, call));
+    extending::serve(net, replica, server.extending.clone());
     let (this, asked) = (server.clone(), net.clone());
     net.handle(move |caller: Caller, call: Object| {
         this.clone().object(participant_of(&asked, &caller), call)
@@ -162,70 +154,6 @@ impl Server {
         let (witness, number) = (&*caller.name, signed.number);
         tracing::error!(witness, number, "committed history has been lost; closing for review");
         self.submit(Command::HeadLost(signed.recovery())).await
-    }
-
-    async fn extend(self, caller: Caller, call: ExtendHolds) -> Result<Extended, CallError> {
-        let size = extension_size(&call);
-        if size > MAX_EXTENSION {
-            let problem = format!("a call may carry {MAX_EXTENSION} legs and block ends");
-            return Err(CallError::Invalid(problem));
-        }
-        if let Some(closed) = self.closed_for_review(&call).await? {
-            return Ok(closed);
-        }
-        if size < MANY_LEGS {
-            return self.replicate(caller, call).await;
-        }
-        // The turn outlasts a caller that gives up, since its entry stays in the log.
-        let turn = self.extending.clone().lock_owned().await;
-        let extended = tokio::spawn(async move {
-            let _turn = turn;
-            self.replicate_what_is_new(caller, call).await
-        });
-        extended.await.unwrap_or_else(|_| Err(Error::InDoubt.into()))
-    }
-
-    /// No block opens during a review. Before protocol version 6 the machine does not see to that.
-    /// Each review raises the list's epoch, so a call that passes here is stale in any later review.
-    async fn closed_for_review(&self, call: &ExtendHolds) -> Result<Option<Extended>, CallError> {
-        let look = || self.replica.read(|it, _| (it.holds_tip().0, it.reply_while_closed()));
-        let (epoch, closed) = look();
-        if call.epoch <= epoch && closed.is_none() {
-            return Ok(None);
-        }
-        self.replica.barrier().await?;
-        Ok(look().1)
-    }
-
-    /// A standby, or a builder that has had no answer, sends what is already on its way. On a narrow
-    /// link each copy would hold up every other command for seconds.
-    async fn replicate_what_is_new(
-        &self,
-        caller: Caller,
-        mut call: ExtendHolds,
-    ) -> Result<Extended, CallError> {
-        self.replica.await_large_commands().await?;
-        let listed = match self.replica.read(|it, _| it.take_listed(&caller.name, &mut call)) {
-            Ok(listed) => listed,
-            Err(stale) => return Ok(stale),
-        };
-        let mut reply = self.replicate(caller, call).await?;
-        if !matches!(reply.stopped, Some(Stopped::Stale | Stopped::Barred | Stopped::AwaitingLog)) {
-            reply.answers.splice(..0, listed);
-        }
-        Ok(reply)
-    }
-
-    async fn replicate(&self, caller: Caller, call: ExtendHolds) -> Result<Extended, CallError> {
-        let (replica, is_small) = (self.replica.clone(), call.predictions.len() <= FEW_LEGS);
-        let screen = move || {
-            let screened = replica.read(|ledger, _| ledger.screened());
-            let is_new = has_only_new_ids(&call, &replica.view());
-            let command = Command::Extend { builder: caller.name.to_string(), call };
-            if is_new { Command::Screened(screened, command.into()) } else { command }
-        };
-        let command = if is_small { screen() } else { blocking(screen).await };
-        Ok(self.replica.submit(command.into()).await?.extended())
     }
 
     async fn confirming(&self, participant: Option<String>) -> Result<String, CallError> {

@@ -23,8 +23,8 @@ use tokio::{
 use crate::rules::{Ledger, MAX_ENTRIES_PER_UPDATE, SourceFeed, add_commits};
 use crate::service_keys::ServiceKeys;
 
-/// Builders are sent the sources once this many have changed, or this long after the last time. Their
-/// wrong predictions grow with the changes that they lack, and the cost with the messages.
+/// Builders are sent the sources once this many have changed, or this long after the last time. An edit
+/// waits for that, and the cost grows with the messages.
 const SOURCES_PER_MESSAGE: u64 = 32;
 const SOURCES_INTERVAL: Duration = Duration::from_millis(10);
 /// More than a full block changes, so that a commit seldom needs two messages.
@@ -72,20 +72,19 @@ pub async fn serve(net: &Net, replica: &Replica<Ledger>, keys: Arc<ServiceKeys>)
                 continue;
             }
         };
-        let (news, version, edits_wait) = replica.read(|ledger, _| {
+        let (news, version) = replica.read(|ledger, _| {
             if pace.period() != verifier_gap(ledger) {
                 pace = ticks(verifier_gap(ledger));
             }
             let news = (Heartbeat { time_ms: 0, ..ledger.heartbeat() }, ledger.holds_tip());
-            (news, ledger.sources_version(), ledger.do_edits_wait())
+            (news, ledger.sources_version())
         });
         if sent.replace(news) != Some(news) || is_due {
             prompt.send_replace(Round::default());
         }
         let (unsent, now) = (version.abs_diff(*sources_version.borrow()), Instant::now());
         has_unsent_sources = unsent > 0;
-        if has_unsent_sources && (edits_wait || unsent >= SOURCES_PER_MESSAGE || now >= sources_due)
-        {
+        if has_unsent_sources && (unsent >= SOURCES_PER_MESSAGE || now >= sources_due) {
             sources_version.send_replace(version);
             (sources_due, has_unsent_sources) = (now + SOURCES_INTERVAL, false);
         }
@@ -246,6 +245,7 @@ fn join(mut first: SourceBatch, mut second: SourceBatch) -> SourceBatch {
     SourceBatch {
         version: second.version,
         head: second.head,
+        notices: second.notices,
         banks: second.banks.or(first.banks),
         ..first
     }

@@ -144,6 +144,9 @@ async fn report(replica: &Replica<Ledger>, keys: &ServiceKeys, health: &Health) 
         gauge!("kestrel_ledger_head").set(head as f64);
         gauge!("kestrel_ledger_open_allocations").set(open as f64);
         gauge!("kestrel_ledger_held_legs").set(held as f64);
+        let (are_on, waiting) = replica.read(|it, _| (it.are_notices_on(), it.waiting_notices()));
+        gauge!("kestrel_ledger_notices_on").set(u8::from(are_on));
+        gauge!("kestrel_ledger_oldest_notice_seconds").set(waiting.longest_ms as f64 / 1e3);
         let is_closed = replica.read(|ledger, _| ledger.is_closed());
         health.set("closedForReview", is_closed.then_some(true));
         gauge!("kestrel_ledger_closed_for_review").set(u8::from(is_closed));

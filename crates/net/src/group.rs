@@ -14,6 +14,7 @@
 
 mod hedging;
 mod nearby;
+mod pipeline;
 mod search;
 
 use std::{
@@ -31,6 +32,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
+pub use self::pipeline::Pipeline;
 use self::{
     hedging::{Hedging, LEAST_DELAY},
     search::{Search, Step},

@@ -61,7 +61,7 @@ pub use clock::{boot_id, kernels_boot_id, unix_ms};
 pub use codec::{Encoded, MAX_MESSAGE_BYTES};
 pub use error::{CallError, SetupError};
 pub use feed::{BadBatch, Feed, Followed, HEARTBEAT_INTERVAL, LedgerKey, VerifiedUpdate};
-pub use group::Group;
+pub use group::{Group, Pipeline};
 pub use net::Net;
 pub use peer::{Peer, Replies};
 pub use progress::Progress;

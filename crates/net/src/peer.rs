@@ -180,6 +180,11 @@ impl Peer {
         Self { dial: self.for_feeds.clone(), ..self.clone() }
     }
 
+    /// The same node over the connection that its large calls share.
+    pub(crate) fn for_large(&self) -> Self {
+        Self { dial: self.for_large.clone(), is_bulk: true, ..self.clone() }
+    }
+
     /// The same connection, with this as [`Caller::last_resort`](crate::Caller) on each call.
     pub(crate) fn as_last_resort(&self, is_last_resort: bool) -> Self {
         Self { is_last_resort, ..self.clone() }

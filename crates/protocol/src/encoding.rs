@@ -81,6 +81,12 @@ impl<T: PartialEq> PartialEq for Extensible<T> {
     }
 }
 
+impl<T> Extensible<T> {
+    pub fn into_inner(self) -> T {
+        self.value
+    }
+}
+
 impl<T> Deref for Extensible<T> {
     type Target = T;
 

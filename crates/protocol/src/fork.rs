@@ -127,6 +127,9 @@ pub enum Fork {
     Rejoining,
     /// On a chain that began before this, a participant's first key confirms nothing.
     OwnKeys,
+    /// Edits and expiries wait until a builder has [named](crate::notices) their place in the hold list.
+    /// Before, they applied at once, and paused after a few wrong predictions.
+    Notices,
     /// A chain can have [deadlines](crate::deadline), and a transaction can sign a time by which the
     /// log must accept it.
     Deadlines,
@@ -185,6 +188,7 @@ impl Fork {
             | Self::LedgerSecretRotates => 5,
             Self::UnkeptPlacesAreForfeit => 6,
             Self::LossesAreTold => 6,
+            Self::Notices => 6,
             Self::ReviewOpensNoBlock => 6,
             Self::EveryChainHolds => 6,
             Self::Rejoining | Self::OwnKeys => 6,

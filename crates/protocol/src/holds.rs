@@ -231,7 +231,8 @@ pub struct ExtendHolds {
     pub after: HoldPoint,
     #[serde(with = "encoding::packed")]
     pub predictions: Vec<(Question, Answer)>,
-    /// The builder has executed all of the log that it has, so banks' edits need wait no longer.
+    /// The builder has executed all of the log that it has, so banks' edits need wait no longer. It means
+    /// nothing once edits are on [notice](crate::notices).
     pub is_caught_up: bool,
 }
 call!(ExtendHolds => Extended, "/ledger/ExtendHolds", &[Role::Builder]);
@@ -244,15 +245,6 @@ pub struct StoredExtension {
     after: HoldPoint,
     predictions: Vec<(Question, Answer)>,
     is_caught_up: bool,
-}
-
-impl ExtendHolds {
-    /// What the call added to the list.
-    pub fn update(&self, reply: &Extended) -> HoldUpdate {
-        let answered = self.predictions.iter().zip(&reply.answers);
-        let entries = answered.map(|((asked, _), answer)| HoldEntry::new(asked, answer.clone()));
-        HoldUpdate { epoch: self.epoch, after: self.after, entries: entries.collect() }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,7 +5,7 @@
 use alloy_primitives::{Address, B256};
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Denial, Leg, LegKind, Reason, Role, call, money::Decimals};
+use crate::{Amount, Denial, Leg, LegKind, Reason, Role, call, money::Decimals, notices::Waiting};
 
 /// An allocation or a deposit, as far as it decides whether a leg may draw on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,6 +135,9 @@ pub struct SourceBatch {
     pub head: u64,
     #[serde(default)]
     pub decimals: Option<Decimals>,
+    /// Each source is given as it will be after these.
+    #[serde(default)]
+    pub notices: Waiting,
 }
 
 /// The first bytes of a leg's ID. Two IDs that share them cost a builder one wrong prediction.

@@ -37,6 +37,7 @@ pub mod log;
 pub mod mandates;
 mod manifest;
 pub mod money;
+pub mod notices;
 pub mod order;
 pub mod parameter;
 pub mod payout;

@@ -44,6 +44,11 @@ impl Book {
         self.sources.version()
     }
 
+    /// The version that passes every notice in the copy, or 0 if it has none.
+    pub fn newest_notice(&self) -> u64 {
+        self.sources.newest_notice
+    }
+
     /// Whether legs can be judged. A copy that is ahead of this builder's head has already paid
     /// some of the legs that are held here, which would then count twice.
     pub fn can_judge(&self) -> bool {

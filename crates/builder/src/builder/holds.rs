@@ -1,15 +1,20 @@
-//! Extending Harrowgate's hold list with the chain's predictions.
+//! Extending Harrowgate's hold list with the chain's predictions, and passing its notices.
 //!
-//! Calls mostly go one at a time. But a block's proof waits for its last, and between distant sites
-//! every wallet's fill waits for one. So those do not wait for the calls before them. Each repeats
-//! those calls' entries, and is good whichever arrives first.
+//! The lead does not wait for one call's reply before it sends the next. Each has only what is new,
+//! and names the *run* of calls that it goes on from. After any failure, a new run starts from the end
+//! of the list as the builder knows it.
+
+mod predicted;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kestrel_chain::Chain;
-use kestrel_protocol::holds::{ExtendHolds, Extended, MAX_EXTENSION, Stopped};
-use kestrel_protocol::{Answer, HoldPoint, Position, Question};
+use kestrel_protocol::holds::{ExtendHolds, HoldEntry, HoldUpdate, MAX_EXTENSION, Stopped};
+use kestrel_protocol::notices::{ContinueHolds, Continued, Named};
+use kestrel_protocol::{Answer, Fork, HoldPoint, Position, Question};
+
+pub use predicted::Predicted;
 
 use super::Request;
 use super::retry::Retry;
@@ -21,14 +26,13 @@ const BARRED_RETRY_MS: u64 = 1_000;
 /// The longest wait for the copy after a wrong prediction. It is longer than a stagger, so a standby
 /// takes over from a lead whose feed is stuck. With no standby, the lead goes on with its old copy.
 const FRESH_COPY_MS: u64 = 700;
-/// Entries of a greater [size](Question::size) than this are not sent beside another call, since
-/// some of them would travel twice.
-const MOST_REPEATED: usize = 512;
-/// The same for any call but a block's last. Harrowgate has larger ones take turns.
-const MOST_OVERLAPPED: usize = 255;
-/// At a distance, so many calls start in one round trip, and no closer together than this.
-const CALLS_PER_ROUND_TRIP: usize = 5;
-const LEAST_SPACING_MS: u64 = 16;
+/// Calls leave this far apart, unless none is in flight or a block has ended.
+const SPACING_MS: u64 = 10;
+/// No call leaves while this many are in flight, or while those have this [size](Question::size).
+const MOST_IN_FLIGHT: usize = 48;
+const MOST_SIZE_IN_FLIGHT: usize = 2 * MAX_EXTENSION;
+/// A run's number starts from the clock, so that it still rises after a restart.
+const RUNS_PER_MS: u64 = 1 << 10;
 
 /// The list's epoch and end.
 type ListEnd = (u64, HoldPoint);
@@ -40,12 +44,34 @@ struct Awaited {
     until_ms: u64,
 }
 
+/// What this builder may do in one step.
+#[derive(Clone, Copy)]
+pub struct Leave {
+    /// It is its turn to extend the list.
+    pub is_due: bool,
+    /// It wrote the list's end. Any other builder's call is likely to be stale, so none follows it.
+    pub holds_lead: bool,
+    /// Its copy's version, and the one that passes all of that copy's notices.
+    pub copy: Option<(u64, u64)>,
+}
+
+struct Sent {
+    call: Arc<ContinueHolds>,
+    at_ms: u64,
+    size: usize,
+}
+
 #[derive(Default)]
 pub struct Holds {
-    /// When each was sent.
-    in_flight: VecDeque<u64>,
-    /// The epoch and the length that the list will have if the last call is as predicted.
+    pub predicted: Predicted,
+    in_flight: VecDeque<Sent>,
+    /// The latest run, and whether one of its calls has failed.
+    run: u64,
+    has_run_failed: bool,
+    /// The epoch and the length that the list will have if that run is as predicted.
     sent_to: Option<(u64, u64)>,
+    /// The version that it passes then.
+    passed: u64,
     retry: Retry,
     round_trip: RoundTrip,
     /// The end that Harrowgate said was stale. A call that follows another need not back off.
@@ -54,7 +80,8 @@ pub struct Holds {
     written: Option<ListEnd>,
     /// It stays past its deadline until the copy has it, so a stuck feed is waited for only once.
     awaited: Option<Awaited>,
-    /// Where the log ended at the last wrong prediction, while banks' edits wait for this builder.
+    /// Before [`Fork::Notices`], where the log ended at the last wrong prediction. Banks' edits may wait
+    /// until this builder has got there. It can go with the release after 0.6.0.
     catch_up_to: Option<Position>,
     is_barred: bool,
     /// The last epoch in which Harrowgate answered. A bar always comes with a new one.
@@ -82,55 +109,72 @@ impl Holds {
         self.awaited.is_some_and(|awaited| now_ms < awaited.until_ms)
     }
 
-    /// Sends the predictions, if `is_due`. A call with none lets banks' edits go on, or finds out
-    /// about a bar.
-    pub fn send(&mut self, now_ms: u64, chain: &Chain, is_due: bool, out: &mut Vec<Request>) {
+    /// Sends the new predictions. A call with none lets banks' edits go on, or finds out about a bar.
+    pub fn send(&mut self, now_ms: u64, chain: &Chain, leave: Leave, out: &mut Vec<Request>) {
+        let (epoch, after) = chain.holds();
+        let skipped = self.still_on_their_way(chain);
+        let has_notices = Fork::Notices.is_active_in(chain.ledger().active_version);
+        let may_call = match self.in_flight.back() {
+            None => self.retry.is_due(now_ms),
+            Some(last) => {
+                let is_spaced = now_ms >= last.at_ms + SPACING_MS || chain.pending().has_ended();
+                has_notices && leave.is_due && leave.holds_lead && is_spaced && self.has_room()
+            }
+        };
+        let Some(unsent) = chain.predictions().get(skipped as usize..).filter(|_| may_call) else {
+            return;
+        };
+        let predictions = if leave.is_due { fitting(unsent) } else { &[] };
+        let from = after.len + skipped;
+        let to = from + predictions.len() as u64;
+        let has_all = leave.is_due && to >= chain.next_index();
+        let copy = leave.copy.filter(|_| has_notices && leave.is_due);
+        // A copy can go back, after a recovery.
+        self.passed = copy.map_or(self.passed, |(version, _)| self.passed.min(version));
+        let passes = has_all && copy.is_some_and(|(_, notice)| notice > self.passed);
+        self.catch_up_to.take_if(|_| has_notices);
+        let is_caught_up = has_all && self.catch_up_to.is_none_or(|it| chain.executed_to() >= it);
+        let asks_alone = self.in_flight.is_empty()
+            && (self.is_barred
+                || self.answered_epoch != Some(epoch)
+                || (is_caught_up && self.catch_up_to.is_some()));
+        if predictions.is_empty() && !passes && !asks_alone {
+            return;
+        }
+
+        let mut versions = copy.map_or_else(Vec::new, |_| self.predicted.named(from, to));
+        versions.extend(copy.filter(|_| has_all).map(|(version, _)| Named { index: to, version }));
+        self.passed = versions.last().map_or(0, |last| last.version);
+        if skipped == 0 {
+            (self.run, self.has_run_failed) = ((self.run + 1).max(now_ms * RUNS_PER_MS), false);
+        }
+        (self.sent_to, self.stale) = (Some((epoch, to)), None);
+        let size = predictions.iter().map(|(question, _)| question.size()).sum();
+        let call = ExtendHolds { epoch, after, predictions: predictions.to_vec(), is_caught_up };
+        let call = Arc::new(ContinueHolds { call, run: self.run, skipped, versions });
+        self.in_flight.push_back(Sent { call: call.clone(), at_ms: now_ms, size });
+        out.push(if has_notices { Request::Continue(call) } else { Request::Extend(call) });
+    }
+
+    /// How many of the chain's predictions the run has sent.
+    fn still_on_their_way(&mut self, chain: &Chain) -> u64 {
         let (epoch, after) = chain.holds();
         if self.stale.take_if(|stale| *stale != (epoch, after)).is_some() {
             self.retry.succeed();
         }
-        let may_call = match self.in_flight.back() {
-            None => self.retry.is_due(now_ms),
-            Some(last_ms) => is_due && self.may_overlap(now_ms - last_ms, chain),
-        };
-        if !may_call {
-            return;
+        let rewound_to = self.predicted.update(after.len, chain.next_index());
+        if self.sent_to.take_if(|(of, len)| *of != epoch || rewound_to < *len).is_some() {
+            self.passed = 0;
         }
-        let predictions = if is_due { fitting(chain.predictions()) } else { &[] };
-        let is_caught_up = is_due
-            && predictions.len() == chain.predictions().len()
-            && self.catch_up_to.is_none_or(|position| chain.executed_to() >= position);
-        let releases_edits = is_caught_up && self.catch_up_to.is_some();
-        let may_be_barred = self.is_barred || self.answered_epoch != Some(epoch);
-        if !predictions.is_empty() || releases_edits || may_be_barred {
-            self.sent_to = Some((epoch, after.len + predictions.len() as u64));
-            let predictions = predictions.to_vec();
-            let call = Arc::new(ExtendHolds { epoch, after, predictions, is_caught_up });
-            self.retry.start(now_ms);
-            self.in_flight.push_back(now_ms);
-            self.stale = None;
-            out.push(Request::Extend(call));
-        }
+        let sent_to = self.sent_to.filter(|_| !self.in_flight.is_empty());
+        sent_to.map_or(0, |(_, len)| len.saturating_sub(after.len))
     }
 
-    fn may_overlap(&self, since_last_ms: u64, chain: &Chain) -> bool {
-        let is_far = self.round_trip_ms() >= 3 * LEAST_SPACING_MS;
-        let slots = if is_far { CALLS_PER_ROUND_TRIP } else { 1 };
-        let spacing_ms = LEAST_SPACING_MS.max(self.round_trip_ms() / slots as u64);
-        let (has_slot, most) = match chain.pending().has_ended() {
-            true => (self.in_flight.len() <= slots, MOST_REPEATED),
-            false => (self.in_flight.len() < slots && since_last_ms >= spacing_ms, MOST_OVERLAPPED),
-        };
-        // A block's order comes last, and no earlier call has it.
-        let repeated = |(question, _): &(Question, Answer)| match question.closing() {
-            Some(_) => 1,
-            None => question.size(),
-        };
-        has_slot
-            && (1..=most).contains(&chain.predictions().len())
-            && chain.predictions().iter().map(repeated).sum::<usize>() <= most
-            && fitting(chain.predictions()).len() == chain.predictions().len()
-            && self.sent_to != Some((chain.holds().0, chain.next_index()))
+    /// While calls fail, only one is on its way.
+    fn has_room(&self) -> bool {
+        !self.retry.is_failing()
+            && self.in_flight.len() < MOST_IN_FLIGHT
+            && self.in_flight.iter().map(|it| it.size).sum::<usize>() < MOST_SIZE_IN_FLIGHT
     }
 
     /// Gives the chain Harrowgate's answers. If none came, the feed will show whether the call applied.
@@ -138,19 +182,33 @@ impl Holds {
         &mut self,
         now_ms: u64,
         chain: &mut Chain,
-        call: &ExtendHolds,
-        reply: Option<Extended>,
+        sent: &Arc<ContinueHolds>,
+        continued: Option<Continued>,
     ) {
-        let sent_ms = self.in_flight.pop_front().expect("each call has one reply");
-        let Some(reply) = reply else { return self.retry.fail(now_ms, RETRY_MS) };
-        self.round_trip.note(now_ms - sent_ms);
+        let place = self.in_flight.iter().position(|it| Arc::ptr_eq(&it.call, sent));
+        let Sent { at_ms, .. } =
+            place.and_then(|at| self.in_flight.remove(at)).expect("each call has one reply");
+        // The calls that follow one which has failed can only fail too, and that says nothing new.
+        let is_news = sent.run == self.run && !self.has_run_failed;
+        if is_news && continued.as_ref().is_none_or(|it| it.reply.stopped.is_some()) {
+            (self.has_run_failed, self.sent_to, self.passed) = (true, None, 0);
+        }
+        let Some(Continued { after, reply }) = continued else {
+            return self.back_off(now_ms, is_news, RETRY_MS);
+        };
+        let call = &sent.call;
+        self.round_trip.note(now_ms - at_ms);
         self.answered_epoch = Some(call.epoch);
         self.is_barred = reply.stopped == Some(Stopped::Barred);
-        if !reply.answers.is_empty() {
-            chain.on_holds(call.update(&reply));
+        // If an earlier call's reply was lost, the feed has to bring its answers first.
+        let follows = sent.skipped == 0 || chain.holds().1.len >= after.len;
+        if !reply.answers.is_empty() && follows {
+            let answered = call.predictions.iter().zip(&reply.answers);
+            let entries =
+                answered.map(|((asked, _), answer)| HoldEntry::new(asked, answer.clone()));
+            chain.on_holds(HoldUpdate { epoch: call.epoch, after, entries: entries.collect() });
             let (epoch, end) = chain.holds();
-            let is_last =
-                epoch == call.epoch && end.len == call.after.len + reply.answers.len() as u64;
+            let is_last = epoch == call.epoch && end.len == after.len + reply.answers.len() as u64;
             self.written = is_last.then_some((epoch, end));
         }
         match reply.stopped {
@@ -159,7 +217,6 @@ impl Holds {
                 self.retry.succeed();
             }
             Some(Stopped::WrongPrediction) => {
-                self.sent_to = None;
                 if matches!(reply.answers.last(), Some(Answer::Held | Answer::Denied(_))) {
                     let until_ms =
                         self.awaited.map_or(now_ms + FRESH_COPY_MS, |last| last.until_ms);
@@ -169,17 +226,21 @@ impl Holds {
                 self.retry.succeed();
             }
             Some(Stopped::Stale) => {
-                self.stale = Some((call.epoch, call.after));
-                self.retry.fail(now_ms, RETRY_MS);
+                self.stale = self.stale.or(is_news.then_some((call.epoch, call.after)));
+                self.back_off(now_ms, is_news, RETRY_MS);
             }
             Some(Stopped::Barred | Stopped::ClosedForReview) => {
-                self.retry.fail(now_ms, BARRED_RETRY_MS)
+                self.back_off(now_ms, is_news, BARRED_RETRY_MS);
             }
             Some(
                 Stopped::BadEnd | Stopped::BadQuestion | Stopped::ListFull | Stopped::AwaitingLog,
-            ) => {
-                self.retry.fail(now_ms, RETRY_MS);
-            }
+            ) => self.back_off(now_ms, is_news, RETRY_MS),
+        }
+    }
+
+    fn back_off(&mut self, now_ms: u64, is_news: bool, least_pause_ms: u64) {
+        if is_news {
+            self.retry.fail(now_ms, least_pause_ms);
         }
     }
 }

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kestrel_protocol::holds::{ExtendHolds, Extended};
 use kestrel_protocol::jobs::{PostBlocks, Posted};
 use kestrel_protocol::judge::{GetSettledIds, SettledIds};
 use kestrel_protocol::ledger::{ConfirmersVersion, Verdict};
 use kestrel_protocol::mandates::Covers;
+use kestrel_protocol::notices::{ContinueHolds, Continued};
 use kestrel_protocol::proving::{Confirm, Unconfirmed};
 use kestrel_protocol::{BlockHash, Confirmation, PublicKey, Submission};
 
@@ -36,7 +36,10 @@ pub struct Confirmers {
 
 #[derive(Clone, Debug)]
 pub enum Request {
-    Extend(Arc<ExtendHolds>),
+    /// These must leave in the order in which they are made.
+    Continue(Arc<ContinueHolds>),
+    /// Until Harrowgate has notices, only the inner call is sent. It gets the same reply.
+    Extend(Arc<ContinueHolds>),
     SettledIds(GetSettledIds),
     Post(PostBlocks),
     /// Reads the confirming participants, as of this epoch or later.
@@ -60,7 +63,7 @@ pub enum Request {
 /// request may still have taken effect.
 #[derive(Clone, Debug)]
 pub enum Reply {
-    Extended(Arc<ExtendHolds>, Option<Extended>),
+    Continued(Arc<ContinueHolds>, Option<Continued>),
     SettledIds(Option<SettledIds>),
     Posted {
         sent_ms: u64,
@@ -96,7 +99,7 @@ impl Request {
     /// The reply to give when no answer came.
     pub fn unanswered(&self) -> Reply {
         match self {
-            Self::Extend(call) => Reply::Extended(call.clone(), None),
+            Self::Continue(call) | Self::Extend(call) => Reply::Continued(call.clone(), None),
             Self::SettledIds(_) => Reply::SettledIds(None),
             Self::Post(call) => Reply::Posted { sent_ms: call.sent_ms, answer: None },
             Self::ProvingLate => Reply::ProvingLate,

@@ -1,14 +1,17 @@
 //! Answering execution's questions as Harrowgate should.
 
 use kestrel_chain::{Chain, Predictor};
+use kestrel_protocol::notices::Named;
 use kestrel_protocol::{Amendment, Answer, Fork, Question};
 
 use super::book::Book;
 use super::ends::Ends;
+use super::holds::Predicted;
 
 /// The answers for one step. A standby gives none, but still keeps its book up with the list.
 pub struct Predictions<'a> {
     pub book: &'a mut Book,
+    pub predicted: &'a mut Predicted,
     pub judges_legs: bool,
     pub closes_block: bool,
     pub ends: Option<Ends>,
@@ -31,12 +34,15 @@ impl Predictor for Predictions<'_> {
     }
 
     fn predict(&mut self, index: u64, question: &Question) -> Option<Answer> {
+        self.predicted.rewind(index);
         match question {
             Question::Open { timestamp_ms, .. } => {
                 let end_ms = self.ends?.name(*timestamp_ms)?;
                 Some(Answer::end(end_ms, self.amendment.take(), self.ends?.cutoff(end_ms)))
             }
             Question::Legs { legs, timestamp_ms } => self.judges_legs.then(|| {
+                let version = self.book.version().expect("it has a copy to judge with");
+                self.predicted.note(Named { index, version });
                 self.book.rewind(index);
                 self.book.judge(&legs.legs, *timestamp_ms)
             }),

@@ -23,6 +23,10 @@ impl Retry {
         !self.is_in_flight && now_ms >= self.at_ms
     }
 
+    pub fn is_failing(&self) -> bool {
+        self.failing_since_ms.is_some()
+    }
+
     /// Whether to send it now. If so, it is in flight until it succeeds or fails.
     pub fn start(&mut self, now_ms: u64) -> bool {
         let is_due = self.is_due(now_ms);

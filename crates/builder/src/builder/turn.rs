@@ -3,17 +3,19 @@
 //!
 //! Rank counts round the ring of builders from the lead, which is the one that wrote the end of the
 //! hold list. So a builder's death costs one stagger once, not once a block. A lead that is
-//! [found dead or slow](super::lead) does not count, so the first standby then waits for nothing.
-//! Nor, after a while, do the standbys that leave such a lead in place.
+//! [found dead or slow](super::lead) does not count, so the first standby then waits for nothing. The
+//! same goes for one that [keeps edits waiting](super::old_notices). Nor, after a while, do the standbys that leave such a lead in place.
 
 use std::collections::BTreeMap;
 
 use kestrel_chain::Chain;
+use kestrel_protocol::notices::Waiting;
 use kestrel_protocol::{BlockHash, NodeTag};
 
 use super::Request;
 use super::holds::Holds;
 use super::lead::LeadWatch;
+use super::old_notices::NoticeWatch;
 use super::provers::Provers;
 
 /// Longer than a healthy builder needs for a step, once a standby has done the same work.
@@ -39,6 +41,7 @@ pub struct Turn {
     /// `None` while this builder is barred.
     rank: Option<u64>,
     lead: LeadWatch,
+    notices: NoticeWatch,
     holds_lead: bool,
     is_draining: bool,
     stagger_ms: u64,
@@ -58,6 +61,7 @@ impl Turn {
             place: 0,
             rank: None,
             lead: LeadWatch::new(),
+            notices: NoticeWatch::default(),
             holds_lead: false,
             is_draining: false,
             stagger_ms: STAGGER_MS,
@@ -101,7 +105,8 @@ impl Turn {
         let in_ring = (self.place + count - lead) % count;
         let ahead = in_ring + count * usize::from(provers.are_out_of_reach());
         let watched = (lead != self.place && !holds.is_barred()).then_some(&*self.ring[lead].1);
-        let is_lead_slow = self.lead.is_slow(now_ms, watched, round_trip_ms);
+        let is_lead_slow = self.lead.is_slow(now_ms, watched, round_trip_ms)
+            | self.notices.is_slow(now_ms, watched.map(|_| lead));
         self.lead.ping(now_ms, ahead as u64, out);
         // A standby shows that it has taken over only when there is something to add to the list.
         let patience_ms = chain.params().block_interval_ms + self.stagger_ms;
@@ -117,6 +122,10 @@ impl Turn {
 
     pub fn holds_lead(&self) -> bool {
         self.holds_lead
+    }
+
+    pub fn on_notices(&mut self, waiting: Waiting) {
+        self.notices.note(waiting.longest_ms);
     }
 
     pub fn on_draining(&mut self, now_ms: u64, builder: &str) {

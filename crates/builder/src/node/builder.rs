@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, watch};
 
 use super::fingerprints::DiskFingerprints;
 use super::stages::Stages;
-use super::{calls, drain};
+use super::{calls::Calls, drain};
 use crate::{Builder, Peers, Reply, Settings, WaitingFor};
 
 /// How often the machine is stepped with no input, for its staggers and retries.
@@ -81,6 +81,7 @@ impl Driver {
         // It holds at most one reply for each request in flight, which the machine bounds.
         let (reply_to, mut replies) = mpsc::unbounded_channel::<Reply>();
         let mut deliveries = take_deliveries(&self.node.net);
+        let calls = Calls::new(&self.node.net);
         let mut reported = Instant::now();
         loop {
             if !self.builder.chain().has_work() {
@@ -122,8 +123,8 @@ impl Driver {
                 self.stages.after_step(now_ms, chain, &requests);
             }
             for request in requests {
-                let (net, reply_to) = (self.node.net.clone(), reply_to.clone());
-                tokio::spawn(async move { reply_to.send(calls::perform(&net, request).await) });
+                let (reply, reply_to) = (calls.perform(request), reply_to.clone());
+                tokio::spawn(async move { reply_to.send(reply.await) });
             }
             events.into_iter().for_each(|event| self.record(event));
             let pause = if self.node.health.is_ready() { STATUS_INTERVAL } else { TICK };

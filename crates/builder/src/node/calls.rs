@@ -1,13 +1,16 @@
 //! Carries a builder's requests over the network.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_net::{CallError, Net};
+use futures::{FutureExt, TryFutureExt};
+use kestrel_net::{CallError, Net, Pipeline};
 use kestrel_node::Ping;
 use kestrel_protocol::Role;
 use kestrel_protocol::holds::{ProvingLate, Stopped};
 use kestrel_protocol::ledger::{GetConfirmers, Verdict};
 use kestrel_protocol::mandates::{Covers, GetMandates};
+use kestrel_protocol::notices::{ContinueHolds, Continued};
 
 use crate::{Confirmers, Reply, Request};
 
@@ -20,29 +23,53 @@ const WRITE_LIMIT: Duration = Duration::from_secs(16);
 /// is dead or cut off. This only ends a call that a live verifier never answers.
 const CONFIRM_LIMIT: Duration = Duration::from_secs(16);
 
-pub async fn perform(net: &Net, request: Request) -> Reply {
-    let unanswered = request.unanswered();
-    call(net, request).await.unwrap_or_else(|error| {
-        tracing::debug!(%error, ?unanswered, "no answer");
-        unanswered
-    })
+pub struct Calls {
+    net: Net,
+    holds: Pipeline<ContinueHolds>,
+}
+
+impl Calls {
+    pub fn new(net: &Net) -> Self {
+        Self { net: net.clone(), holds: net.group(Role::Ledger).pipeline(WRITE_LIMIT) }
+    }
+
+    /// A call to continue the hold list has its place in their order once this returns.
+    pub fn perform(&self, request: Request) -> impl Future<Output = Reply> + use<> {
+        let (net, unanswered) = (self.net.clone(), request.unanswered());
+        let reply = match request {
+            Request::Continue(sent) => {
+                let reply = self.holds.call(ContinueHolds::clone(&sent));
+                reply.map_ok(|reply| continued(sent, reply)).left_future()
+            }
+            request => async move { call(&net, request).await }.right_future(),
+        };
+        reply.unwrap_or_else(|error| {
+            tracing::debug!(%error, ?unanswered, "no answer");
+            unanswered
+        })
+    }
+}
+
+fn continued(sent: Arc<ContinueHolds>, continued: Continued) -> Reply {
+    metrics::counter!("kestrel_hold_calls_total").increment(1);
+    let wrong_predictions = metrics::counter!("kestrel_wrong_predictions_total");
+    match continued.reply.stopped {
+        Some(Stopped::WrongPrediction) => wrong_predictions.increment(1),
+        Some(why @ (Stopped::BadEnd | Stopped::BadQuestion | Stopped::ListFull)) => {
+            tracing::warn!(?why, "Harrowgate will not extend the hold list");
+        }
+        _ => {}
+    }
+    Reply::Continued(sent, Some(continued))
 }
 
 async fn call(net: &Net, request: Request) -> Result<Reply, CallError> {
     let ledger = net.group(Role::Ledger);
     Ok(match request {
-        Request::Extend(call) => {
-            let reply = ledger.call(&*call, WRITE_LIMIT).await?;
-            metrics::counter!("kestrel_hold_calls_total").increment(1);
-            let wrong_predictions = metrics::counter!("kestrel_wrong_predictions_total");
-            match reply.stopped {
-                Some(Stopped::WrongPrediction) => wrong_predictions.increment(1),
-                Some(why @ (Stopped::BadEnd | Stopped::BadQuestion | Stopped::ListFull)) => {
-                    tracing::warn!(?why, "Harrowgate will not extend the hold list");
-                }
-                _ => {}
-            }
-            Reply::Extended(call, Some(reply))
+        Request::Continue(_) => unreachable!("it goes through the pipeline"),
+        Request::Extend(sent) => {
+            let (after, reply) = (sent.call.after, ledger.call(&sent.call, WRITE_LIMIT).await?);
+            continued(sent, Continued { after, reply })
         }
         Request::SettledIds(call) => Reply::SettledIds(Some(ledger.call_patiently(&call).await?)),
         Request::Post(call) => {

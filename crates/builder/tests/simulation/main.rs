@@ -12,6 +12,7 @@ mod clients;
 mod coalition;
 mod deadlines;
 mod faults;
+mod hostile_banks;
 mod lies;
 mod nodes;
 mod payouts;
@@ -112,6 +113,25 @@ fn seeds_make_nothing_final_past_its_deadline_and_pay_again_once_faults_stop() {
     let (runs, is_chosen) = run_seeds_or("0..30", deadlines::run);
     let seen = std::collections::BTreeSet::from_iter(runs.into_iter().flatten());
     assert!(seen.iter().eq(deadlines::Seen::VARIANTS) || is_chosen, "only {seen:?}");
+}
+
+#[test]
+fn seeds_keep_every_promise_and_predict_rightly_while_banks_aim_their_edits_at_legs() {
+    let (runs, is_chosen) = run_seeds_or("0..48", |seed| {
+        let promises = hostile_banks::run(seed).promises;
+        let legs = promises.count(Count::Legs) + promises.count(Count::Denials);
+        (promises.notices, legs)
+    });
+    let mut excused = std::collections::BTreeMap::<_, usize>::new();
+    for (excuse, count) in runs.iter().flat_map(|(it, _)| &it.excused) {
+        *excused.entry(*excuse).or_default() += count;
+    }
+    let sum = |of: fn(&(promises::Notices, usize)) -> usize| runs.iter().map(of).sum::<usize>();
+    let (legs, waited, again) =
+        (sum(|it| it.1), sum(|it| it.0.waited), sum(|it| it.0.second_looks));
+    println!("{legs} legs, {waited} notices, {again} second looks, and wrong for {excused:?}");
+    let is_covered = again > 0 && hostile_banks::EXCUSES.iter().all(|it| excused.contains_key(it));
+    assert!(is_covered || is_chosen, "some cause of a wrong prediction never arose");
 }
 
 /// Only every second seed is played.

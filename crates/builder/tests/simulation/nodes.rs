@@ -43,6 +43,8 @@ pub struct Until {
     pub no_provers_ms: u64,
     /// A builder's feed of sources alone.
     pub no_sources_ms: u64,
+    /// A builder's calls name no version.
+    pub withholding_ms: u64,
     /// A builder's calls to Harrowgate, and its feed of commits and holds.
     pub no_ledger_ms: u64,
     pub competing_ms: u64,

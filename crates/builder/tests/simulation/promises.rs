@@ -4,6 +4,7 @@ mod commits;
 mod counts;
 mod deadlines;
 mod hold_list;
+mod notices;
 mod observer;
 mod oracle;
 
@@ -13,7 +14,7 @@ use std::sync::Arc;
 use alloy_primitives::{Address, U256};
 use kestrel_builder::Request;
 use kestrel_chain::{Block, Chain, Decoded, Event, Mode, StateView};
-use kestrel_ledger::rules::Ledger;
+use kestrel_ledger::rules::{Action, Edit, Ledger, Write};
 use kestrel_log::Log;
 use kestrel_protocol::genesis::TOTAL_SUPPLY;
 use kestrel_protocol::holds::{ExtendHolds, Extended};
@@ -22,18 +23,17 @@ use kestrel_protocol::{Amount, BlockHash, BlockHeader, Position, TxHash, gateway
 
 pub use counts::{Count, Counts};
 pub use hold_list::Cause;
+pub use notices::{Excuse, Notices};
 pub use observer::Observer;
 
 use crate::stores::Store;
 use hold_list::HoldList;
 
-/// The longest that a bank's write waits for a builder to catch up.
-const LONGEST_WRITE_WAIT_MS: u64 = 1_000;
-
 pub struct Promises {
     /// From genesis, each derived here from the log and its manifest.
     pub committed: Vec<Arc<Block>>,
     pub list: HoldList,
+    pub notices: Notices,
     pub observer: Observer,
     /// How many provers started on each block.
     pub proofs: BTreeMap<BlockHash, usize>,
@@ -53,8 +53,6 @@ pub struct Promises {
     /// For each loss, where the transactions of the blocks in flight stood, and the last such place
     /// that has been committed.
     lost_orders: Vec<(BTreeMap<TxHash, usize>, usize)>,
-    /// The wait that holds banks' writes, and when the first of them came.
-    write_wait: Option<(u64, u64)>,
     cash: Amount,
 }
 
@@ -94,7 +92,7 @@ impl Promises {
             last_ready_at: Position(0),
             deferred_until: BTreeMap::new(),
             lost_orders: Vec::new(),
-            write_wait: None,
+            notices: Notices::default(),
             cash: cash(ledger),
         }
     }
@@ -144,10 +142,12 @@ impl Promises {
         *self.proofs.entry(block).or_default() += 1;
     }
 
-    pub fn on_queued_write(&mut self, wait: u64, ledger: &Store<Ledger>) {
+    pub fn on_noticed(&mut self, write: Write, version: u64) {
         self.counts.add(Count::QueuedWrites, 1);
-        self.write_wait.take_if(|(earlier, _)| *earlier < wait);
-        self.write_wait.get_or_insert((wait, ledger.clock.now_ms));
+        if let Action::Edit(id, Edit::TopUp(_) | Edit::Accept) = write.action {
+            self.list.helpful.push((id, write.clone()));
+        }
+        self.notices.on_noticed(write, version);
     }
 
     pub fn on_extended(
@@ -198,9 +198,7 @@ impl Promises {
         let head = ledger.machine.record().hash;
         assert_eq!(head, self.head().hash(), "P2: the head moved without a commit");
 
-        self.write_wait.take_if(|(wait, _)| *wait <= ledger.machine.edit_waits_ended());
-        let waited_ms = self.write_wait.map_or(0, |(_, since_ms)| ledger.clock.now_ms - since_ms);
-        assert!(waited_ms <= LONGEST_WRITE_WAIT_MS, "P8: a bank's write waited too long");
+        self.notices.follow(ledger);
         self.check_list_is_true(log, ledger);
     }
 

@@ -7,6 +7,7 @@ mod hostile_orders;
 mod legs;
 mod lies;
 mod mandates;
+mod notices;
 mod order;
 mod overload;
 mod provers;
@@ -92,7 +93,7 @@ fn allocation(world: &mut World, bank: &str, amount: Amount, expiry: Expiry) -> 
     let bank = world.bank(bank);
     let offer = Action::CreateAllocation { recipient: bank, amount, drawer: None.into(), expiry };
     let Some(Done::Allocation(id, _)) = world.write(Party::Bank(bank), offer) else { panic!() };
-    world.write(Party::Bank(bank), Action::Edit(id, Edit::Accept)).unwrap();
+    world.write_at_once(Party::Bank(bank), Action::Edit(id, Edit::Accept)).unwrap();
     id
 }
 
@@ -101,7 +102,7 @@ fn lasting_allocation(world: &mut World, amount: Amount) -> B256 {
 }
 
 fn edit(world: &mut World, id: B256, edit: Edit) {
-    world.write(Party::Bank(world.bank(BANKS[0])), Action::Edit(id, edit));
+    world.write_at_once(Party::Bank(world.bank(BANKS[0])), Action::Edit(id, edit));
 }
 
 /// A transaction's first committed outcome.

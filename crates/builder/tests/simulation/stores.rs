@@ -4,15 +4,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use alloy_primitives::B256;
-use kestrel_ledger::rules::{Allocation, GenesisConfig, Ledger, token_hash};
+use kestrel_ledger::rules::{self, Allocation, GenesisConfig, Ledger, token_hash};
 use kestrel_log::{Command, Config, Log};
+use kestrel_protocol::holds::ExtendHolds;
 use kestrel_protocol::log::{Appended, LogBatch};
-use kestrel_protocol::{Genesis, Position};
+use kestrel_protocol::notices::{ContinueHolds, Continued, Named};
+use kestrel_protocol::{Answer, Genesis, Position, Question};
 use kestrel_raft::{Machine, MemoryTables};
 
 use crate::world::{START_MS, TICK_MS};
 
 /// A group's clock. It can leap ahead, and otherwise only runs fast or slow, so it never goes back.
+#[derive(Clone)]
 pub struct Clock {
     pub now_ms: u64,
     /// How far from the true time it is heading.
@@ -75,7 +78,33 @@ impl Store<Log> {
     }
 }
 
+impl Clone for Store<Ledger> {
+    fn clone(&self) -> Self {
+        let Self { machine, tables, clock, config } = self;
+        Self {
+            machine: machine.clone(),
+            tables: tables.clone(),
+            clock: clock.clone(),
+            config: config.clone(),
+        }
+    }
+}
+
 impl Store<Ledger> {
+    pub fn continue_holds(&mut self, builder: &str, call: ContinueHolds) -> Continued {
+        let command =
+            rules::Command::Continue { builder: builder.into(), call: Box::new(call.into()) };
+        self.machine.execute(self.clock.now_ms, command, &mut self.tables).continued()
+    }
+
+    /// Passes a version, and adds entries at the list's end.
+    pub fn rehearse(&mut self, predictions: Vec<(Question, Answer)>, version: Option<u64>) {
+        let (epoch, after) = self.machine.holds_tip();
+        let call = ExtendHolds { epoch, after, predictions, is_caught_up: false };
+        let versions = Vec::from_iter(version.map(|version| Named { index: 0, version }));
+        self.continue_holds("rehearsal", ContinueHolds { versions, ..call.into() });
+    }
+
     /// Each party's token is its name. As on a devnet, the operator amends and admits alone.
     pub fn ledger(genesis: &Genesis) -> Self {
         let names = genesis.banks.keys().map(String::as_str).chain(["operator"]);

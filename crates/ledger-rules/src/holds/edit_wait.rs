@@ -1,4 +1,5 @@
-//! After a few wrong predictions, banks' writes and expiries wait for the builder to catch up.
+//! Before [notices](super::notices): after a few wrong predictions, banks' writes and expiries wait for
+//! the builder to catch up. Old entries are replayed under these rules, so they stay.
 //!
 //! A wrong prediction costs the builder a round trip. Without the wait, a bank that keeps editing
 //! could make it pay that for every transaction. The writes wait inside the machine, and all apply
@@ -28,6 +29,12 @@ pub enum Written {
     Queued {
         wait: u64,
     },
+    /// It has its turn when the notice with this version is passed. It may then have to wait again.
+    Noticed {
+        version: u64,
+    },
+    /// It has not applied and leaves no record, since too much of its bank's is waiting.
+    Busy,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,8 +71,7 @@ impl EditWait {
 }
 
 impl Ledger {
-    /// Whether edits wait for the builder, which may in turn wait for its copy of the sources.
-    pub fn do_edits_wait(&self) -> bool {
+    pub(crate) fn do_edits_wait(&self) -> bool {
         self.holds.edit_wait.is_on()
     }
 
@@ -80,6 +86,9 @@ impl Ledger {
         screened: Option<Position>,
         tables: &mut dyn Tables,
     ) -> Written {
+        if self.are_notices_on() {
+            return self.write_on_notice(write, (screened, None), tables);
+        }
         if self.holds.edit_wait.queued.len() >= MAX_QUEUED_WRITES {
             self.end_edit_wait(tables);
         }

@@ -8,6 +8,7 @@ use kestrel_protocol::{
     Answer, Fork, Leg, Position, Question,
     gateway::MAX_RECIPIENT_BYTES,
     holds::{ExtendHolds, Extended, HoldEntry, Stopped, latest_end_ms, timely_end_ms},
+    notices::{ContinueHolds, Continued, Named},
 };
 
 use crate::{
@@ -26,36 +27,82 @@ pub fn extension_size(call: &ExtendHolds) -> usize {
 }
 
 impl Ledger {
+    /// The reply to a call that does nothing.
+    pub fn stop_extension(&self, why: Stopped) -> Extended {
+        Extended {
+            answers: Vec::new(),
+            stopped: Some(why),
+            sources_version: self.sources_version(),
+        }
+    }
+
+    pub(crate) fn continue_holds(
+        &mut self,
+        builder: String,
+        ContinueHolds { mut call, run, skipped, versions }: ContinueHolds,
+        screened: Option<Position>,
+        tables: &mut dyn Tables,
+    ) -> Continued {
+        let (list, start) = (&self.holds.list, call.after.len.saturating_add(skipped));
+        let follows_run = self.holds.notices.run() == Some((run, start))
+            && list.root.lead.as_deref() == Some(&builder)
+            && list.tip().len == start;
+        let (before, is_barred) = (list.tip(), self.holds.bars.contains_key(&builder));
+        call.after = if skipped > 0 && follows_run { before } else { call.after };
+        let after = call.after;
+        let reply = if self.has(Fork::Notices) && (skipped == 0 || follows_run) {
+            self.extend(builder, call, &versions, screened, tables)
+        } else {
+            self.stop_extension(if is_barred { Stopped::Barred } else { Stopped::Stale })
+        };
+        let tip = self.holds.list.tip();
+        if tip != before {
+            self.holds.notices.set_run(reply.stopped.is_none().then_some((run, tip.len)));
+        }
+        if let (Some(Stopped::Stale), Some(last)) = (reply.stopped, versions.last()) {
+            self.pass_old(last.version, tables);
+        }
+        Continued { after, reply: Extended { sources_version: self.sources_version(), ..reply } }
+    }
+
+    /// Passes the versions that a call names for the list's next entry, and for those before it.
+    fn pass_named(&mut self, versions: &mut &[Named], tables: &mut dyn Tables) {
+        while let Some((named, later)) = versions.split_first()
+            && named.index <= self.holds.list.tip().len
+        {
+            self.pass(named.version, tables);
+            *versions = later;
+        }
+    }
+
     pub(crate) fn extend(
         &mut self,
         builder: String,
         call: ExtendHolds,
+        mut versions: &[Named],
         screened: Option<Position>,
         tables: &mut dyn Tables,
     ) -> Extended {
-        let mut reply = Extended {
-            answers: Vec::new(),
-            stopped: None,
-            sources_version: self.book.changes.version(),
-        };
         if self.holds.bars.contains_key(&builder) {
-            return Extended { stopped: Some(Stopped::Barred), ..reply };
+            return self.stop_extension(Stopped::Barred);
         }
         if self.log_forced_s().is_none() {
-            return Extended { stopped: Some(Stopped::AwaitingLog), ..reply };
+            return self.stop_extension(Stopped::AwaitingLog);
         }
         // So all that is decided in a review holds from the first new block.
         if self.is_closed() && self.has(Fork::ReviewOpensNoBlock) {
-            return Extended { stopped: Some(Stopped::ClosedForReview), ..reply };
+            return self.stop_extension(Stopped::ClosedForReview);
         }
         let Some(listed) = self.already_listed(&call) else {
-            return Extended { stopped: Some(Stopped::Stale), ..reply };
+            return self.stop_extension(Stopped::Stale);
         };
         let skipped = listed.len();
-        reply.answers = listed;
+        let mut reply =
+            Extended { answers: listed, stopped: None, sources_version: self.sources_version() };
         let builder = Arc::<str>::from(builder);
         let extended =
             call.predictions.into_iter().skip(skipped).try_for_each(|(question, predicted)| {
+                self.pass_named(&mut versions, tables);
                 let mut answer = self.answer(&question, &predicted, screened, tables)?;
                 if let Some(kept) = self.holds.order_to_keep(&question, &answer, tables) {
                     // The question will be asked again.
@@ -71,6 +118,8 @@ impl Ledger {
             });
         reply.stopped = extended.err();
         match (reply.stopped, reply.answers.last()) {
+            (None, _) if self.has(Fork::Notices) => self.pass_named(&mut versions, tables),
+            _ if self.has(Fork::Notices) => {}
             (None, _) if call.is_caught_up => self.on_caught_up(tables),
             // No edit changes a block's end, so only legs give a reason to wait.
             (Some(Stopped::WrongPrediction), Some(Answer::Held | Answer::Denied(_))) => {
@@ -96,11 +145,8 @@ impl Ledger {
         if !is_passed || self.holds.bars.contains_key(builder) || self.log_forced_s().is_none() {
             return Ok(Vec::new());
         }
-        let listed = self.already_listed(call).ok_or_else(|| Extended {
-            answers: Vec::new(),
-            stopped: Some(Stopped::Stale),
-            sources_version: self.book.changes.version(),
-        })?;
+        let listed =
+            self.already_listed(call).ok_or_else(|| self.stop_extension(Stopped::Stale))?;
         call.predictions.drain(..listed.len());
         call.after = self.holds.list.tip();
         Ok(listed)

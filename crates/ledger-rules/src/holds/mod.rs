@@ -4,8 +4,8 @@
 //!
 //! | Event | Enters by | Module |
 //! | --- | --- | --- |
-//! | A builder's call | `extend` | `extend`, and `lost_blocks` for the order that a rebuild must keep |
-//! | A bank's write | `write_or_queue` | `edit_wait`; `hold_time` says how long it may then wait for holds |
+//! | A builder's call | `continue_holds`, `extend` | `extend`, and `lost_blocks` for the order that a rebuild must keep |
+//! | A bank's write | `write_or_queue` | `notices`, or `edit_wait` before those; `hold_time` says how long it may then wait for holds |
 //! | Time passes | `stop_time_at_deadline`, `pass_time_for_holds` | this one, and `deadlines` for blocks that are late |
 //! | A block commits | `commit_holds`, `on_new_head` | this one |
 //! | A freeze, a recovery or a verifier's word | `break_holds_of`, `abandon_list`, `object`, `report_order` | `cut_back` |
@@ -20,6 +20,7 @@ mod extend;
 mod hold_time;
 mod list;
 mod lost_blocks;
+mod notices;
 
 use std::{borrow::Cow, collections::BTreeMap};
 
@@ -35,9 +36,11 @@ pub use extend::extension_size;
 pub(crate) use hold_time::HoldTimer;
 pub use hold_time::{HoldTime, NewHoldTime};
 pub(crate) use list::{Held, HoldList, ListRoot, Listed, Note};
+pub use notices::{LONGEST_NOTICE_STEP_MS, MAX_NOTICES_PER_BANK};
 
 use crate::{Ledger, book::Book};
 use lost_blocks::Remembered;
+use notices::Notices;
 
 /// Time moves only with commands, so holds lapse this much before an edit's deadline. An idle leader
 /// ticks several times in it.
@@ -46,6 +49,7 @@ const LAPSE_AHEAD_MS: u64 = 250;
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Holds {
     list: HoldList,
+    notices: Notices,
     edit_wait: EditWait,
     hold_timer: HoldTimer,
     lost_blocks: Option<Remembered>,
@@ -71,6 +75,7 @@ impl Holds {
         list.find_slots(&book);
         let holds = Self {
             list,
+            notices: Notices::read(tables),
             edit_wait: root.edit_wait.into_owned(),
             hold_timer: HoldTimer::read(tables),
             lost_blocks: Remembered::read(tables),
@@ -91,6 +96,7 @@ impl Holds {
 
     pub fn checkpoint(&mut self, tables: &mut dyn Tables) {
         self.list.checkpoint(tables);
+        self.notices.checkpoint(tables);
     }
 
     pub fn list(&self) -> &HoldList {
@@ -120,13 +126,21 @@ impl Ledger {
     }
 
     /// Ends the holds and the wait whose time has come.
-    pub(crate) fn pass_time_for_holds(&mut self, tables: &mut dyn Tables) {
+    pub(crate) fn pass_time_for_holds(&mut self, step_ms: u64, tables: &mut dyn Tables) {
         let ahead_ms = if self.has(Fork::LapseAhead) { LAPSE_AHEAD_MS } else { 0 };
         self.lapse_holds_within(ahead_ms, tables);
         self.lose_late_blocks(tables);
         if self.holds.edit_wait.is_overdue(self.now_ms) {
             self.end_edit_wait(tables);
         }
+        self.age_notices(step_ms, tables);
+    }
+
+    /// Applies every write that waits, for a copy of the ledger that takes no further command.
+    pub fn apply_waiting_writes(&mut self, tables: &mut dyn Tables) {
+        self.end_edit_wait(tables);
+        self.turn_notices_off(tables);
+        self.history.end_row(self.now_ms, tables);
     }
 
     /// Moves the list's head to `point`, which it [backs](HoldList::backs). `settle` finds the entries

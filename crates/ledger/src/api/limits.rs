@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use kestrel_admission::{Reserve, Resource, Shape, jsonrpc::Limits};
 
+use crate::rules::MAX_NOTICES_PER_BANK;
+
 pub const TRANSPORT: Limits = Limits {
     // Enough for a full block of legs with no payment details, as JSON. Builders do not use JSON.
     request_bytes: 32 << 20,
@@ -57,6 +59,15 @@ pub const WRITES: Shape = Shape {
     client_share: 1_280,
     reserve: Reserve { capacity: 1_024, per_connection: 32, longest_use: None },
     longest_wait: LONGEST_WAIT,
+};
+/// The writes that have left that budget, and wait for a builder to pass their notices.
+pub const WAITING_WRITES: Shape = Shape {
+    name: "waiting_writes",
+    resource: Resource::Memory,
+    capacity: 4 * MAX_NOTICES_PER_BANK,
+    client_share: MAX_NOTICES_PER_BANK / 2,
+    reserve: Reserve::NONE,
+    longest_wait: Duration::ZERO,
 };
 /// Every other running call.
 pub const CALLS: Shape = Shape {

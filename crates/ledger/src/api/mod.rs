@@ -10,6 +10,7 @@ mod fields;
 mod limits;
 mod listing;
 mod methods;
+mod passing;
 mod reads;
 mod review;
 mod server;

@@ -2,23 +2,21 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::FutureExt;
+use kestrel_admission::{Budget, Request};
 use kestrel_net::{
     batcher::{Batcher, Shape},
-    blocking,
+    blocking, next_tick,
 };
 use kestrel_raft::Replica;
-use tokio::{
-    sync::{Mutex, watch},
-    time::timeout,
-};
+use tokio::time::timeout;
 
 use super::{
     error::Error,
     limits::{
         ENTRIES_IN_FLIGHT, EXTRA_ENTRIES_IN_FLIGHT, QUEUED_WRITES, REPEAT_READERS,
-        REPEATS_PER_READ, SET_ASIDE_SHARE, WRITES_PER_ENTRY,
+        REPEATS_PER_READ, SET_ASIDE_SHARE, WAITING_WRITES, WRITES_PER_ENTRY,
     },
+    passing::Passing,
 };
 use crate::{
     reader::Reader,
@@ -27,6 +25,7 @@ use crate::{
 
 /// A queued write applies within a second, unless the group has lost its quorum.
 const QUEUED_TIMEOUT: Duration = Duration::from_secs(4);
+const PAUSE_POLL: Duration = Duration::from_millis(20);
 
 /// How many allocations and deposits may be open.
 #[derive(Clone, Copy)]
@@ -39,7 +38,7 @@ struct Room {
 type Reply = Result<(Written, bool), Error>;
 
 pub enum Answered {
-    /// The machine has judged this very request, and so its token too.
+    /// The machine has judged this very request, or put it on notice, and so has checked its token.
     Now(Outcome),
     /// It is a repeat, or has waited. `outcome` is on record, unless this disk has none for it.
     Earlier { outcome: Option<Outcome>, may_be_own: bool },
@@ -51,9 +50,8 @@ pub struct Writer {
     batcher: Batcher<(Write, u64), Reply>,
     /// Reads first results. After a failover thousands come at once, and most share their rows.
     repeats: Batcher<Write, Option<Outcome>>,
-    edit_waits_ended: watch::Sender<u64>,
-    /// Held by the one queued write that keeps that current. With none, an entry wakes nobody here.
-    watching: Mutex<()>,
+    passing: Passing,
+    waiting: Budget,
 }
 
 impl Writer {
@@ -73,13 +71,18 @@ impl Writer {
                     .read_here(|tables| writes.iter().map(|it| it.first_outcome(tables)).collect())
             })
         });
-        let (edit_waits_ended, watching) = Default::default();
-        Self { replica: replica.clone(), batcher, repeats, edit_waits_ended, watching }
+        let (passing, waiting) = (Passing::spawn(replica), Budget::new(WAITING_WRITES));
+        Self { replica: replica.clone(), batcher, repeats, passing, waiting }
     }
 
     /// A write that the machine queues waits here, and not in the batcher, so that it does not
     /// hold up the operator's.
-    pub async fn write(&self, write: Write, forced_s: u64) -> Result<Answered, Error> {
+    pub async fn write(
+        &self,
+        write: Write,
+        forced_s: u64,
+        request: &Request,
+    ) -> Result<Answered, Error> {
         let submit = async || {
             self.batcher.submit((write.clone(), forced_s)).await.map_err(|_| Error::Busy)?
         };
@@ -102,31 +105,45 @@ impl Writer {
             )) if was_retried => return Err(kestrel_raft::Error::InDoubt.into()),
             Written::Applied(outcome) => return Ok(Answered::Now(outcome)),
             Written::Repeated => {}
+            Written::Busy if was_retried => return Err(kestrel_raft::Error::InDoubt.into()),
+            Written::Busy => return Err(Error::Busy),
+            Written::Noticed { version } => {
+                // With no room there, it keeps its place among the running writes.
+                let _place =
+                    self.waiting.take_if_free(request, 1).inspect(|_| request.leave_turn());
+                let waited = timeout(QUEUED_TIMEOUT, self.until_passed(&write, version)).await;
+                waited.ok().flatten().ok_or(kestrel_raft::Error::InDoubt)?;
+            }
             Written::Queued { wait } => {
                 let waited = timeout(QUEUED_TIMEOUT, self.until_ended(wait)).await;
-                waited.ok().flatten().ok_or(kestrel_raft::Error::InDoubt)?;
+                waited.or(Err(kestrel_raft::Error::InDoubt))?;
             }
         }
         // The write may have applied just now, so even a full queue leaves it to the caller.
         let outcome = self.repeats.submit(write).await.ok().flatten();
-        Ok(Answered::Earlier { outcome, may_be_own: was_retried || written != Written::Repeated })
+        Ok(match (outcome, &written) {
+            (Some(outcome), Written::Noticed { .. }) => Answered::Now(outcome),
+            (outcome, _) => Answered::Earlier {
+                outcome,
+                may_be_own: was_retried || written != Written::Repeated,
+            },
+        })
     }
 
-    /// Returns once this replica has applied the end of the edits' wait with this number.
-    async fn until_ended(&self, wait: u64) -> Option<()> {
-        let (mut ended, mut applied) = (self.edit_waits_ended.subscribe(), self.replica.applied());
-        let watch_for_all = async {
-            let _turn = self.watching.lock().await;
-            loop {
-                let now = self.replica.read(|ledger, _| ledger.edit_waits_ended());
-                self.edit_waits_ended.send_if_modified(|old| std::mem::replace(old, now) != now);
-                applied.changed().await.ok()?;
-            }
-        };
-        tokio::select! {
-            biased;
-            ended = ended.wait_for(|ended| *ended >= wait).map(|it| it.ok().map(drop)) => ended,
-            stopped = watch_for_all => stopped,
+    /// Returns once this replica has applied the write's last turn.
+    async fn until_passed(&self, write: &Write, version: u64) -> Option<()> {
+        let mut next = Some(version);
+        while let Some(version) = next {
+            self.passing.until_passed(version).await?;
+            next = self.replica.read(|ledger, _| ledger.notice_of(write));
+        }
+        Some(())
+    }
+
+    /// The same for the edits' wait with this number, which only protocol version 5 has.
+    async fn until_ended(&self, wait: u64) {
+        while self.replica.read(|ledger, _| ledger.edit_waits_ended()) < wait {
+            next_tick(PAUSE_POLL).await;
         }
     }
 }

@@ -123,17 +123,18 @@ impl Api {
     async fn write(&self, write: Write, forced_s: u64) -> Result<Done, Error> {
         let (credential, party) = (Credential(write.token_hash), write.party);
         let is_for_review = write.action.only_restricts() || write.action == Action::Rejoin;
-        let (outcome, may_be_own) = match self.writer.write(write.clone(), forced_s).await {
-            Ok(Answered::Now(outcome)) => return outcome.map_err(Error::of_command),
-            Ok(Answered::Earlier { outcome: Some(outcome), may_be_own }) => {
-                (Ok(outcome), may_be_own)
-            }
-            Ok(Answered::Earlier { outcome: None, may_be_own }) => {
-                (self.old_outcome(write).await, may_be_own)
-            }
-            Err(Error::OverShare) => (Err(Error::OverShare), false),
-            Err(error) => return Err(error),
-        };
+        let (outcome, may_be_own) =
+            match self.writer.write(write.clone(), forced_s, &self.request).await {
+                Ok(Answered::Now(outcome)) => return outcome.map_err(Error::of_command),
+                Ok(Answered::Earlier { outcome: Some(outcome), may_be_own }) => {
+                    (Ok(outcome), may_be_own)
+                }
+                Ok(Answered::Earlier { outcome: None, may_be_own }) => {
+                    (self.old_outcome(write).await, may_be_own)
+                }
+                Err(Error::OverShare) => (Err(Error::OverShare), false),
+                Err(error) => return Err(error),
+            };
         // The machine has not checked the token for this answer, which may be another request's.
         let mut admitted = self.admit(credential, |now| now == party).await;
         if is_for_review {

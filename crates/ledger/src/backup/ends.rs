@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use kestrel_archive::Archive;
 use kestrel_net::blocking;
-use kestrel_protocol::{BlockHash, Position, Question, ledger::Recovery};
+use kestrel_protocol::{BlockHash, Position, Question, holds::ExtendHolds, ledger::Recovery};
 use kestrel_raft::{
     Bytes, Machine,
     admin::{Entries, Origin},
@@ -104,12 +104,16 @@ impl End {
 }
 
 fn opening(command: &Command) -> Option<Position> {
-    match command {
-        Command::Screened(_, command) => opening(command),
-        Command::Extend { call, .. } => call.predictions.iter().rev().find_map(|it| match it.0 {
+    let last_in = |call: &ExtendHolds| {
+        call.predictions.iter().rev().find_map(|it| match it.0 {
             Question::Open { position, .. } => Some(position),
             _ => None,
-        }),
+        })
+    };
+    match command {
+        Command::Screened(_, command) => opening(command),
+        Command::Extend { call, .. } => last_in(call),
+        Command::Continue { call, .. } => last_in(&call.call),
         _ => None,
     }
 }

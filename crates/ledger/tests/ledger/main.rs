@@ -25,6 +25,7 @@ mod mandates;
 mod migration;
 mod movements;
 mod nodes;
+mod notices;
 mod officers;
 mod one_officer;
 mod payments;

@@ -117,6 +117,7 @@ impl Run {
             Written::Applied(outcome) => return Some(made(outcome.ok()?).0),
             Written::Repeated => unreachable!("each command has a new ID"),
             Written::Queued { wait } => self.queued.push((wait, write, self.world.now_ms)),
+            Written::Noticed { .. } | Written::Busy => unreachable!("no call turns notices on"),
         }
         self.count("queued writes", 1);
         None

@@ -143,7 +143,7 @@ impl World {
         match self.try_write(write.clone()) {
             Written::Applied(outcome) => outcome,
             Written::Repeated => write.first_outcome(&self.tables).unwrap(),
-            Written::Queued { .. } => panic!("it was queued"),
+            waiting => panic!("it has not applied: {waiting:?}"),
         }
     }
 

@@ -17,6 +17,17 @@ impl Default for Table {
     }
 }
 
+impl Table {
+    fn extend(&mut self, changes: impl IntoIterator<Item = (B256, Option<Source>)>) {
+        for (id, source) in changes {
+            match source {
+                Some(source) => self.sources[shard(id)].insert(id, source),
+                None => self.sources[shard(id)].remove(&id),
+            };
+        }
+    }
+}
+
 /// An ID is a hash, so any byte of it will do.
 fn shard(id: B256) -> usize {
     id[31].into()
@@ -28,7 +39,11 @@ pub struct Sources {
     table: Table,
     /// A new copy that is still arriving. The old one is used until it is whole.
     arriving: Option<Table>,
+    /// Changes that no version covers yet. A prediction must not know more than the version that it names.
+    unfinished: B256Map<Option<Source>>,
+    banks: Option<Vec<Bank>>,
     version: Option<u64>,
+    pub newest_notice: u64,
     head: u64,
     pub decimals: Option<Decimals>,
 }
@@ -37,23 +52,26 @@ impl Sources {
     pub fn apply(&mut self, batch: SourceBatch) {
         self.decimals = batch.decimals;
         if batch.is_reset {
-            self.arriving = Some(Table::default());
+            (self.arriving, self.unfinished) = (Some(Table::default()), B256Map::default());
         }
-        let table = self.arriving.as_mut().unwrap_or(&mut self.table);
-        if let Some(banks) = batch.banks {
-            table.banks = banks;
-        }
-        for (id, source) in batch.sources {
-            match source {
-                Some(source) => table.sources[shard(id)].insert(id, source),
-                None => table.sources[shard(id)].remove(&id),
-            };
+        self.banks = batch.banks.or(self.banks.take());
+        match (&mut self.arriving, batch.version) {
+            (Some(table), _) => table.extend(batch.sources),
+            (None, None) => self.unfinished.extend(batch.sources),
+            (None, Some(_)) => {
+                self.table
+                    .extend(std::mem::take(&mut self.unfinished).into_iter().chain(batch.sources));
+            }
         }
         if batch.version.is_some() {
             if let Some(whole) = self.arriving.take() {
                 self.table = whole;
             }
+            if let Some(banks) = self.banks.take() {
+                self.table.banks = banks;
+            }
             (self.version, self.head) = (batch.version, batch.head);
+            self.newest_notice = batch.notices.newest;
         }
     }
 
@@ -80,7 +98,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_old_copy_is_used_until_the_new_one_is_whole() {
+    fn the_old_copy_is_used_until_the_new_one_or_a_change_is_whole() {
         let source = Source {
             owner: 0,
             recipient: None,
@@ -105,5 +123,7 @@ mod tests {
         assert_eq!(apply(batch(true, ids[0], Some(4))), ([true, false, false], Some(4)));
         assert_eq!(apply(batch(true, ids[1], None)), ([true, false, false], Some(4)));
         assert_eq!(apply(batch(false, ids[2], Some(9))), ([false, true, true], Some(9)));
+        assert_eq!(apply(batch(false, ids[0], None)), ([false, true, true], Some(9)));
+        assert_eq!(apply(batch(false, ids[2], Some(11))), ([true, true, true], Some(11)));
     }
 }

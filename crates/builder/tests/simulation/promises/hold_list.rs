@@ -1,13 +1,15 @@
 //! A record of the hold list, with its questions, kept from the calls that changed it.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use alloy_primitives::B256;
-use kestrel_ledger::rules::{About, BankId, Ledger, LossCause, Party, State};
+use kestrel_ledger::rules::{About, BankId, Ledger, LossCause, Party, State, Write};
 use kestrel_protocol::holds::{
     ExtendHolds, Extended, HoldEntry, Loss, Object, latest_end_ms, timely_end_ms,
 };
+use kestrel_protocol::notices::Named;
 use kestrel_protocol::{Amendment, Answer, HoldPoint, Leg, Params, Position, Question, VERSION};
 
 use super::deadlines::Deadlines;
@@ -63,6 +65,8 @@ pub struct HoldList {
     pub amendments: BTreeMap<u64, Amendment>,
     /// The usual hold time, once the operator has set it.
     pub hold_ms: Option<u64>,
+    /// The top-ups and acceptances that are on notice, each with its allocation.
+    pub helpful: Vec<(B256, Write)>,
     /// Set while the liar calls.
     pub is_lying: bool,
     /// Whether the log has had a forged record.
@@ -141,16 +145,42 @@ impl HoldList {
         if overlaps { later.len() } else { 0 }
     }
 
-    /// Whether each of the call's legs could settle in its turn, if the call applies.
-    pub fn expect(&self, call: &ExtendHolds, ledger: &Store<Ledger>) -> Vec<bool> {
-        let mut earlier = self.holds();
-        let judge = |(question, _): &(Question, Answer)| {
-            let Question::Legs { legs, timestamp_ms } = question else { return false };
-            let could = could_settle(&legs.legs, *timestamp_ms, &earlier, &self.settled, ledger);
-            earlier.add(legs.legs.iter().filter(|_| could));
+    /// Whether each of the call's legs could settle in its turn, if the call applies. A copy of the
+    /// ledger takes each version and each entry in a call of its own, to show what banks could then read.
+    pub fn expect(
+        &self,
+        call: &ExtendHolds,
+        versions: &[Named],
+        ledger: &Store<Ledger>,
+    ) -> Vec<bool> {
+        let (mut earlier, mut copy) = (self.holds(), Cow::Borrowed(ledger));
+        let judge = |(index, prediction): (u64, &(Question, Answer))| {
+            let version = versions.iter().filter(|it| it.index <= index).map(|it| it.version).max();
+            let is_waiting = |it: &Ledger| it.waiting_notices().newest > 0;
+            if let Some(version) = version.filter(|it| *it >= copy.machine.oldest_notice()) {
+                copy.to_mut().rehearse(Vec::new(), Some(version));
+            }
+            let could = match &prediction.0 {
+                Question::Legs { legs, timestamp_ms } => {
+                    let could =
+                        could_settle(&legs.legs, *timestamp_ms, &earlier, &self.settled, &copy);
+                    earlier.add(legs.legs.iter().filter(|_| could));
+                    could
+                }
+                _ => false,
+            };
+            if is_waiting(&copy.machine) {
+                copy.to_mut().rehearse(vec![prediction.clone()], None);
+            }
             could
         };
-        call.predictions.iter().map(judge).collect()
+        (call.after.len..).zip(&call.predictions).map(judge).collect()
+    }
+
+    /// The point after `len` entries.
+    pub fn point(&self, len: u64) -> Option<HoldPoint> {
+        len.checked_sub(1)
+            .map_or(Some(HoldPoint::default()), |last| Some(self.entries.get(last as usize)?.after))
     }
 
     pub fn on_extended(
@@ -429,6 +459,9 @@ impl HoldList {
     fn check_holds(&mut self, ledger: &Store<Ledger>) {
         let holds = self.holds();
         let mut closing = BTreeMap::new();
+        // One command can pass an edit that ends a wait, and another that begins a new one.
+        let applied = self.helpful.extract_if(.., |it| ledger.machine.notice_of(&it.1).is_none());
+        let reopened = BTreeSet::from_iter(applied.map(|it| it.0));
         for (id, amount) in holds.amounts() {
             let source = ledger.allocation(*id).expect("a hold has a source");
             let mut banks = source.recipient().into_iter().chain([source.owner]);
@@ -439,7 +472,9 @@ impl HoldList {
             assert!(can_settle, "P6: a held leg can no longer settle");
             if source.state() == State::Closing {
                 let hold_ms = self.hold_ms_after(self.doublings, ledger);
-                let by_ms = *self.closing_by_ms.get(id).unwrap_or(&(ledger.clock.now_ms + hold_ms));
+                let is_kept = |ms: &&u64| **ms == source.closes_by_ms || !reopened.contains(id);
+                let kept_ms = self.closing_by_ms.get(id).filter(is_kept);
+                let by_ms = *kept_ms.unwrap_or(&(ledger.clock.now_ms + hold_ms));
                 assert_eq!(source.closes_by_ms, by_ms, "P8: an edit has the wrong deadline");
                 closing.insert(*id, by_ms);
             }

@@ -166,15 +166,14 @@ fn a_bank_that_revokes_each_allocation_just_before_its_turn_forces_only_a_few_ro
     world.run_idle(2 * TICK_MS);
     for _ in 0..30 {
         if let Some(next) = ids.get(world.promises.list.entries.len() - entries) {
-            edit(&mut world, *next, Edit::Revoke);
+            world.write(Party::Bank(world.bank(BANKS[0])), Action::Edit(*next, Edit::Revoke));
         }
         world.run_idle(TICK_MS);
     }
     assert_eq!(world.promises.list.entries.len() - entries, ids.len());
     assert!(world.promises.count(HoldCalls) - calls <= FEW_CALLS);
-    assert!(world.promises.count(WrongPredictions) > 0);
-    // The builder has said that it has caught up, so the bank need not wait out the whole second.
-    assert_eq!(world.ledger.machine.edit_waits_ended(), 1);
+    assert_eq!(world.promises.count(WrongPredictions), 0);
+    assert!(world.promises.notices.waited > 0 && world.promises.notices.is_idle());
     world.drain();
 }
 

@@ -9,7 +9,8 @@ const MOMENT_MS: u64 = 200;
 
 /// Seven participants, of which two may be absent. All but `alder` have a mandate for any three others.
 fn with_mandates() -> World {
-    let mut world = World::new(1, Shape { participants: 7, ..shape(2, 14) });
+    let wallets = crate::clients::WALLETS + 1;
+    let mut world = World::new(1, Shape { participants: 7, wallets, ..shape(2, 14) });
     world.run_idle(TICK_MS);
     world.shape.participants().skip(1).for_each(|name| world.give_mandate(name, 3));
     world.run_with_load(10_500);
@@ -40,6 +41,12 @@ fn confirmations_by(names: &[&str]) -> WaitingFor {
 #[test]
 fn two_of_seven_delay_one_block_by_a_moment_and_confirm_again_when_they_return() {
     let mut world = with_mandates();
+    // Each block's longest wait is that of a payment from its first moment, whatever the others do.
+    for nonce in 0..FLOOR_MS / TICK_MS {
+        let steady = Wallet::new(crate::clients::WALLETS);
+        world.post(0, steady.pay(nonce, Wallet::new(0).address, 1));
+        world.run_with_load(TICK_MS);
+    }
     take_away(&mut world, &["birch", "cedar"]);
     world.run_with_load(3_000);
     assert_waits_at_most(&world, FLOOR_MS + SLACK_MS + MOMENT_MS);

@@ -49,7 +49,9 @@ impl World {
         }
         let is_new = stream.feed.is_none();
         let feed = stream.feed.get_or_insert_with(|| SourceFeed::new(stream.resume));
-        if is_new || !feed.is_current(&self.ledger.machine) {
+        let has_notices = self.ledger.machine.waiting_notices().newest > 0;
+        let shows_age = has_notices && now_ms.is_multiple_of(HEARTBEAT_MS);
+        if is_new || shows_age || !feed.is_current(&self.ledger.machine) {
             let batch = feed.next(&self.ledger.machine);
             let delay_ms = self.weather.delay_ms(now_ms, &mut self.rng);
             stream.last_arrival_ms = stream.last_arrival_ms.max(now_ms + delay_ms);

@@ -4,6 +4,7 @@ use kestrel_ledger::rules::{Action, Command, Done, Party, Write, Written, token_
 use kestrel_protocol::activation::KnownVersion;
 use kestrel_protocol::holds::{ExtendHolds, Extended, Object, ReportOrder};
 use kestrel_protocol::ledger::{LogRecovery, Verdict};
+use kestrel_protocol::notices::{ContinueHolds, Continued, Named};
 use kestrel_protocol::{Amendment, Submission, VERSION};
 
 use super::World;
@@ -22,21 +23,41 @@ impl World {
         };
         machine.execute(clock.now_ms, tick, tables);
         self.promises.list.follow(Cause::Time, &self.ledger);
+        self.promises.notices.follow(&self.ledger);
     }
 
+    /// A call that names no version.
     pub fn extend(&mut self, builder: &str, call: ExtendHolds) -> Extended {
+        self.continue_holds(builder, call.into()).reply
+    }
+
+    pub fn continue_as_liar(&mut self, builder: &str, call: ContinueHolds) -> Continued {
+        self.promises.list.is_lying = true;
+        let continued = self.continue_holds(builder, call);
+        self.promises.list.is_lying = false;
+        continued
+    }
+
+    pub fn continue_holds(&mut self, builder: &str, sent: ContinueHolds) -> Continued {
         self.tick_ledger();
         // What a call adds is held to the same promises, whether or not it starts with old entries.
-        let mut new = call.clone();
-        let old = self.promises.list.overlap(&call);
+        let (mut new, list) = (sent.call.clone(), &self.promises.list);
+        if sent.skipped > 0 {
+            new.after = list.point(new.after.len + sent.skipped).unwrap_or(new.after);
+        }
+        let (start, old) = (new.after, list.overlap(&new));
         if old > 0 {
             new.predictions.drain(..old);
             new.after = self.ledger.machine.holds_tip().1;
         }
-        let expected = self.promises.list.expect(&new, &self.ledger);
-        let Store { machine, tables, clock, .. } = &mut self.ledger;
-        let reply = machine.answer_extension(clock.now_ms, builder, call, tables);
-        let listed = self.promises.list.entries.iter().skip(new.after.len as usize - old);
+        let expected = list.expect(&new, &sent.versions, &self.ledger);
+        let (machine, is_honest) =
+            (&self.ledger.machine, !list.is_lying && !sent.versions.is_empty());
+        let before = (machine.oldest_notice(), machine.waiting_notices());
+        let continued = self.ledger.continue_holds(builder, sent.clone());
+        let reply = &continued.reply;
+        assert!(reply.answers.is_empty() || continued.after == start, "P8: a call went astray");
+        let listed = self.promises.list.entries.iter().skip(start.len as usize);
         let is_as_listed =
             reply.answers.iter().take(old).zip(listed).all(|(a, it)| *a == it.answer);
         assert!(is_as_listed, "P8: an entry was answered differently the second time");
@@ -45,7 +66,9 @@ impl World {
             ..reply.clone()
         };
         self.promises.on_extended(builder, new, &added, &expected, &self.ledger);
-        reply
+        let honest = is_honest.then_some(builder);
+        self.promises.notices.on_continued(honest, (&sent, &continued), before, &self.ledger);
+        continued
     }
 
     pub(super) fn object(&mut self, participant: &str, call: Object) {
@@ -92,6 +115,9 @@ impl World {
         let Store { machine, tables, clock, .. } = &mut self.ledger;
         let verdict = machine.answer_submission(clock.now_ms, submission.clone(), tables);
         self.promises.on_submission(&submission, &verdict, &before, &self.ledger, &self.log);
+        if verdict == Verdict::Committed {
+            self.promises.notices.on_commit(submission.legs.iter(), &self.ledger);
+        }
         verdict
     }
 
@@ -101,8 +127,21 @@ impl World {
         match self.send_write(write) {
             Written::Applied(outcome) => outcome.ok(),
             Written::Repeated => unreachable!("each command has a new ID"),
-            Written::Queued { .. } => None,
+            Written::Queued { .. } => unreachable!("this version has notices instead"),
+            Written::Noticed { .. } | Written::Busy => None,
         }
+    }
+
+    /// The same, but a hasty builder passes its notice before any other has seen that.
+    pub fn write_at_once(&mut self, party: Party, action: Action) -> Option<Done> {
+        let write = self.new_write(party, action);
+        if let Written::Noticed { version } = self.send_write(write.clone()) {
+            let (epoch, after) = self.ledger.machine.holds_tip();
+            let call = ExtendHolds { epoch, after, predictions: Vec::new(), is_caught_up: false };
+            let versions = vec![Named { index: 0, version }];
+            self.continue_as_liar("builder-hasty", ContinueHolds { versions, ..call.into() });
+        }
+        write.first_outcome(&self.ledger.tables)?.ok()
     }
 
     pub fn new_write(&mut self, party: Party, action: Action) -> Write {
@@ -117,11 +156,12 @@ impl World {
             _ => Cause::Other,
         };
         let Store { machine, tables, clock, .. } = &mut self.ledger;
-        let reply = machine.execute(clock.now_ms, Command::Writes(vec![write]), tables);
+        let reply = machine.execute(clock.now_ms, Command::Writes(vec![write.clone()]), tables);
         self.promises.list.follow(cause, &self.ledger);
         let written = reply.written().remove(0);
-        if let Written::Queued { wait } = written {
-            self.promises.on_queued_write(wait, &self.ledger);
+        self.promises.notices.on_write(write.party, &self.ledger);
+        if let Written::Noticed { version } = written {
+            self.promises.on_noticed(write, version);
         }
         written
     }

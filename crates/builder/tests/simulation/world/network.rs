@@ -260,15 +260,19 @@ impl World {
         let reaches_ledger = now_ms >= self.nodes[from].until.no_ledger_ms;
         let ledger_is_up = (self.weather.ledger_is_up(now_ms) && reaches_ledger).then_some(());
         Some(match request {
-            Request::Extend(call) => {
+            Request::Continue(call) | Request::Extend(call) => {
                 ledger_is_up?;
                 self.node(&caller).hold_calls += 1;
-                let legs = call.predictions.iter().map(|(question, _)| match question {
+                let legs = call.call.predictions.iter().map(|(question, _)| match question {
                     kestrel_protocol::Question::Legs { legs, .. } => legs.legs.len(),
                     _ => 0,
                 });
                 self.node(&caller).legs_sent += legs.sum::<usize>();
-                Reply::Extended(call.clone(), Some(self.extend(&caller, (*call).clone())))
+                let mut sent = (*call).clone();
+                if now_ms < self.nodes[from].until.withholding_ms {
+                    sent.versions.clear();
+                }
+                Reply::Continued(call, Some(self.continue_holds(&caller, sent)))
             }
             Request::Ping { builder } => {
                 self.reach(&builder)?;

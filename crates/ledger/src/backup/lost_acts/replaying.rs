@@ -28,7 +28,7 @@ use super::{
 };
 use crate::{
     backup::{Snapshot, entries::Piece},
-    rules::{Command, GenesisConfig, LONGEST_EDIT_WAIT_MS, Ledger, may_have_applied},
+    rules::{GenesisConfig, Ledger, may_have_applied},
 };
 
 const FOLDER: &str = "lost-history";
@@ -138,7 +138,7 @@ impl Replaying {
         let end = self.replay.place();
         self.replay.edit(|ledger, tables| {
             // A bank's last writes may still be queued.
-            ledger.execute(end.now_ms + LONGEST_EDIT_WAIT_MS + 1, Command::Tick, tables);
+            ledger.apply_waiting_writes(tables);
             let found = open.keys().filter_map(|id| Some((*id, ledger.allocation(*id, tables)?)));
             let record = Record { allocations: found.collect(), ..Record::read(ledger, tables) };
             (end.index(), record)

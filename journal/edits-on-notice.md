@@ -1,0 +1,59 @@
+# Edits on notice
+
+## The problem
+
+A builder predicts each leg's answer from its copy of Harrowgate's book. In release 0.5.0 an edit applied at once, so one that overtook a predicted leg cost a round trip and all the work since.
+Those rewinds grow with the legs, the edits and the distance. At three sites the chain committed 106,000 of 150,000 a second, and 17,000 with a site lost. [A small workload](a-bench-that-flattered.md#the-leaders-site-lost) shows the same on one machine.
+The pause after three wrong predictions only bounded the harm, and made banks wait up to a second for it.
+
+## The decision
+
+Harrowgate queues each edit, shows builders its effect, and applies it where their predictions first knew of it. [The manual](../docs/architecture.md#edits-on-notice) has the rules.
+Legs are still judged on the real book, and a bank is answered only once its edit has applied, so no promise rests on the builder. The price is one more commit for each edit.
+
+A model that studied release 0.5.0 worked the rules out with a randomised model and a prototype. It rejected these:
+
+| Design | Why it lost |
+| --- | --- |
+| Judge each leg as of the builder's version | A hostile builder can deny a leg that was sent after its top-up was acknowledged. The randomised model found this. |
+| Only harmful edits wait | A bank that flips acceptances forces wrong predictions at will, so the pause would have to stay. |
+| Judge on past a denial | Harrowgate cannot know which later legs depend on it, and the running hash makes each run again. Argued only. |
+| Write versions into the log | It removes prediction, but changes the log's format and doubles the notice. Argued only. |
+
+Its prototype gave each part's own gain. These are single runs on six noisy cores, at 5,000 a second, with the leaders' site cut off for 24 s and commits of 155 ms. Rates over 5,000 include the election's backlog.
+
+| Rules | Committed a second | Turned away | Worst 10 s, over the floor | Wrong predictions |
+| --- | --- | --- | --- | --- |
+| Release 0.5.0 | 3,419; 2,523; 3,049 | 40,000 to 56,000 | 2.9; 4.6; 5.8 s | 68; 60; 62 |
+| The pipeline alone | 3,482 | 36,000 | 4.2 s | 78 |
+| Notices alone | 5,073; 4,861 | 0; 5,280 | 2.6; 1.5 s | 0; 0 |
+| Both | 5,277; 5,265; 5,307 | 0 | 2.7; 1.7; 1.8 s | 1; 0; 0 |
+
+So notices give all of the throughput. The pipeline saved edits 25 to 145 ms at a distance, and cured nothing alone.
+
+## Where the build differs from the prototype
+
+These were argued, and not measured against the prototype's way.
+
+**A call names its run, and carries no digest.** In the prototype each call hashed all the entries in flight before it, on the builder's thread and again on Harrowgate's. At 50,000 legs a second and 155 ms, that is 7,750 entries a hundred times a second.
+Harrowgate now remembers one number instead: the lead's run that the list ends with, if all of it was as predicted. Only that builder can name it.
+
+**One stream.** The prototype sent up to 48 calls separately, each repeated through every replica in an election, and sorted them at the leader with a 50 ms wait. Two of its runs on starved machines collapsed into elections.
+Now they share one stream and none is repeated. After a failure one call goes alone, and a standby never pipelines, since its calls are likely to be stale.
+
+**A write's second turn keeps its first time.** The model gave it a fresh 900 ms, so a bank's own conflicting writes could keep one waiting without bound. Keeping the time alone would let a bank turn notices off at will.
+So a write that would have to wait again after 450 ms is dropped, with no record, and its bank sends it again.
+
+**No bank can fill the queue.** The prototype turned notices off at 32,768. Each bank now has its own bound, and is turned away at it.
+
+**Notices come on only when a call passes a fresh version,** and not when it merely names one. Otherwise a lead whose calls stop at a full list would make every edit wait 900 ms.
+They go off at once when blocks are lost or a review begins, since no call can pass them then.
+
+**A stale call passes old notices.** A standby's takeover is not enough, because a hostile lead that adds entries quickly keeps every other call stale.
+
+## What the simulation found
+
+The builder's simulation now has hostile banks, and fails on any honest wrong prediction that has none of the known causes.
+
+- My first standby blamed a lead for 5 s and then rested. A lead that won each race for the list's end stayed the lead, and slowed edits again after each 5 s. The blame now doubles for the same lead, and the rest applies only to another.
+- One command can now end an allocation's wait with a top-up and begin a new one with a reduction. The check that a deadline never moves had assumed one write to a command.
