@@ -45,6 +45,7 @@ struct Batch {
     view: Arc<View>,
     frozen: usize,
     env: BlockEnv,
+    tuning: Tuning,
     /// Empty once the batch has been prepared.
     txs: Vec<Arc<Tx>>,
     speculations: Speculations,
@@ -74,7 +75,14 @@ impl Ahead {
                 txs.extend(upcoming[index].tx().cloned());
             }
             let ((view, frozen), speculations) = (writes.frozen(), Speculations::default());
-            let batch = Batch { view: view.clone(), frozen, env: env.clone(), txs, speculations };
+            let batch = Batch {
+                view: view.clone(),
+                frozen,
+                env: env.clone(),
+                tuning: *tuning,
+                txs,
+                speculations,
+            };
             let batch = Arc::new(Mutex::new(batch));
             if ahead > 0 {
                 later.push(Arc::downgrade(&batch));
@@ -90,7 +98,7 @@ impl Ahead {
     }
 
     /// The batch that starts by `position`, and the number of the view that it read. If no other
-    /// thread has begun it, this one only reads, since speculating would be the same work twice.
+    /// thread has begun it, this one runs nothing on the EVM, since that would be the same work twice.
     #[inline]
     pub fn take_due(
         &mut self,
@@ -108,7 +116,8 @@ impl Batch {
     fn prepare(&mut self, speculates: bool) {
         let txs = std::mem::take(&mut self.txs);
         if !txs.is_empty() {
-            self.speculations = Speculations::new(&self.view, &self.env, &txs, speculates);
+            self.speculations =
+                Speculations::new(&self.view, (&self.env, &self.tuning), &txs, speculates);
         }
     }
 }

@@ -25,13 +25,18 @@ pub(crate) struct Guess {
     pub hashes: KnownHashes,
 }
 
-pub(crate) fn read(state: &mut Overlay, txs: &[(&Tx, TxEnvelope)]) -> Vec<Guess> {
+/// Of one that `has_path`, it reads only the sender.
+pub(crate) fn read(
+    state: &mut Overlay,
+    txs: &[(&Tx, TxEnvelope)],
+    has_path: impl Fn(usize) -> bool,
+) -> Vec<Guess> {
     let mut addresses = Vec::<Hashed<Address>>::with_capacity(2 * txs.len());
     let mut transfers = AddressMap::<(Vec<usize>, Vec<Address>)>::default();
     let mut has_recipient = vec![false; txs.len()];
     for (index, (tx, envelope)) in txs.iter().enumerate() {
         addresses.push(tx.sender.into());
-        let Some(to) = envelope.to() else { continue };
+        let Some(to) = envelope.to().filter(|_| !has_path(index)) else { continue };
         if let Some(payee) = envelope.input().strip_prefix(&TRANSFER).and_then(|it| it.get(12..32))
         {
             let (indices, holders) = transfers.entry(to).or_default();

@@ -4,19 +4,24 @@
 //! next transactions speculatively on all but the newest layers. That thread then only has to look
 //! for each value that was read among the last few thousand writes, which fit in its own cache.
 //!
+//! Payments need no EVM, and nor do calls that take one of the [`paths`] that it has learnt.
+//!
 //! # Invariants
 //!
 //! - A layer never changes once it is frozen. Merging layers, or hashing them into the trie, changes
 //!   no value that can be read.
-//! - A speculation is used only if every value that it read is still the same.
+//! - A speculation is used as it is only if every value that it read is still the same.
 //! - So how far other threads have come never changes a result.
 
 mod ahead;
 mod aside;
+mod coin;
 mod guesses;
 mod known_hashes;
 mod layer;
+mod lockstep;
 mod overlay;
+mod paths;
 mod run;
 mod speculation;
 mod table;
@@ -51,6 +56,8 @@ pub struct Tuning {
     pub steps_ahead: usize,
     /// The executing thread makes every speculation itself, so that a test can repeat them exactly.
     pub always_speculates: bool,
+    /// About one in so many calls that run on the EVM is recorded as a path, and with 0 each is.
+    pub price_of_learning: u64,
 }
 
 impl Default for Tuning {
@@ -60,6 +67,7 @@ impl Default for Tuning {
             batch_steps: 128,
             steps_ahead: STEPS_AHEAD,
             always_speculates: false,
+            price_of_learning: 256,
         }
     }
 }
@@ -76,6 +84,7 @@ pub struct Fast {
     tip: U256,
     /// The next transaction, if it is running on another thread.
     aside: Option<Aside>,
+    without_evm: u64,
 }
 
 impl Fast {
@@ -83,7 +92,22 @@ impl Fast {
         let (writes, operator) =
             (Writes::new(parent, env.ancestors.clone()), env.params.operator.into());
         let (ahead, speculations, tip) = Default::default();
-        Self { env, tuning, operator, writes, ahead, speculations, tip, aside: None }
+        Self {
+            env,
+            tuning,
+            operator,
+            writes,
+            ahead,
+            speculations,
+            tip,
+            aside: None,
+            without_evm: 0,
+        }
+    }
+
+    /// How many transactions it has executed without the EVM.
+    pub fn without_evm(&self) -> u64 {
+        self.without_evm
     }
 
     /// The state so far. It shares all but the last few thousand writes.
@@ -137,14 +161,22 @@ impl Executor for Fast {
     fn execute(&mut self, tx: &Tx, limit: Work) -> Result<Executed, NotExecuted> {
         self.aside = None;
         self.writes.overlay.trace.clear();
-        let Ran { executed, tip } = match self.speculations.replay(tx, &mut self.writes) {
+        let Ran { executed, tip, is_on_evm } = match self.speculations.replay(tx, &mut self.writes)
+        {
             Some(ran) => ran,
             None => {
                 let envelope = tx.validated(&self.env)?;
-                run::run(&self.env, &mut self.writes.overlay, tx.sender, &envelope, limit)?
+                run::run(
+                    (&self.env, &self.tuning),
+                    &mut self.writes.overlay,
+                    tx.sender,
+                    &envelope,
+                    limit,
+                )?
             }
         };
         self.tip = tip;
+        self.without_evm += u64::from(!is_on_evm);
         Ok(executed)
     }
 

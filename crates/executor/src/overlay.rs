@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use alloy_primitives::map::{AddressMap, B256Map};
+use alloy_primitives::map::{AddressMap, B256Map, HashMap};
 use alloy_primitives::{Address, B256, Bytes, U256};
 use kestrel_rules::{AccountView, Ancestors, Executed, evm};
 use kestrel_state::Storage;
@@ -55,6 +55,16 @@ impl Trace {
         self.slots.iter_mut().for_each(|access| access.written = None);
         self.code.clear();
     }
+
+    pub fn has_writes_of(&self, other: &Self) -> bool {
+        writes(&self.accounts) == writes(&other.accounts)
+            && writes(&self.slots) == writes(&other.slots)
+            && self.code == other.code
+    }
+}
+
+fn writes<K: Key>(accesses: &[Access<K>]) -> HashMap<K, K::Value> {
+    accesses.iter().filter_map(|access| Some((access.key.key, access.written?))).collect()
 }
 
 /// The default is an empty placeholder, held by the thread-local EVM between transactions.
@@ -117,6 +127,15 @@ impl Overlay {
             let key = address.into();
             add(key, self.peek_account(&key), &mut self.trace.accounts)
         })
+    }
+
+    /// Reads a slot for the present transaction.
+    pub fn read_slot(&mut self, slot: Slot) -> U256 {
+        let at = find(&self.trace.slots, slot).unwrap_or_else(|| {
+            let key = slot.into();
+            add(key, self.peek_slot(&key), &mut self.trace.slots)
+        });
+        self.trace.slots[at].found
     }
 
     /// Notes what `sender`'s transaction is to write to one account, here and in `executed`.
@@ -182,11 +201,7 @@ impl Database for Overlay {
     }
 
     fn storage(&mut self, address: Address, slot: U256) -> Result<U256, Infallible> {
-        let at = find(&self.trace.slots, (address, slot)).unwrap_or_else(|| {
-            let key = (address, slot).into();
-            add(key, self.peek_slot(&key), &mut self.trace.slots)
-        });
-        Ok(self.trace.slots[at].found)
+        Ok(self.read_slot((address, slot)))
     }
 
     fn block_hash(&mut self, number: u64) -> Result<B256, Infallible> {

@@ -1,15 +1,18 @@
-//! Running one transaction on an overlay: on revm, or directly if it is a plain payment.
+//! Running one transaction on an overlay: directly if it is a payment or takes a known path, and
+//! otherwise on revm.
 
 use std::cell::RefCell;
 
 use alloy_consensus::{Transaction, TxEnvelope};
 use alloy_primitives::{Address, U256};
-use kestrel_rules::evm::{self, Evm, TRANSFER_GAS};
+use kestrel_rules::evm::{self, Evm};
 use kestrel_rules::meter::{self, Tip, Work};
-use kestrel_rules::{AccountView, BlockEnv, Executed, NotExecuted};
+use kestrel_rules::{BlockEnv, Executed, NotExecuted};
 
-use crate::known_hashes;
+use crate::coin::{self, Coin};
 use crate::overlay::Overlay;
+use crate::paths::{self, Kind};
+use crate::{Tuning, known_hashes};
 
 thread_local! {
     /// An EVM is costly to build and cannot move between threads, so an executor lends its state to
@@ -25,27 +28,62 @@ pub(crate) struct Ran {
     pub executed: Executed,
     /// What the operator is still to be paid. `executed` counts it as paid.
     pub tip: U256,
+    pub is_on_evm: bool,
+}
+
+impl Ran {
+    pub fn without_evm(env: &BlockEnv, tx: &TxEnvelope, mut executed: Executed) -> Self {
+        let tip_per_gas = tx.effective_gas_price(Some(env.base_fee())) - u128::from(env.base_fee());
+        let tip = U256::from(tip_per_gas) * U256::from(executed.gas_used);
+        executed.record_balance(env.params.operator, U256::ZERO, tip);
+        Self { executed, tip, is_on_evm: false }
+    }
 }
 
 /// Runs a valid transaction that has its sender's next nonce, and leaves its writes in the trace.
-/// What the trace has found before must be what the state holds.
+/// What the trace has found before must be what the state holds, and start with the sender.
 pub(crate) fn run(
-    env: &BlockEnv,
+    (env, tuning): (&BlockEnv, &Tuning),
     state: &mut Box<Overlay>,
     sender: Address,
     tx: &TxEnvelope,
     limit: Work,
 ) -> Result<Ran, NotExecuted> {
     state.trace.forget_writes();
-    let (price, operator) = (tx.effective_gas_price(Some(env.base_fee())), env.params.operator);
-    let (mut executed, is_tip_burnt) = match transfer(state, sender, tx, price)? {
-        Some(executed) => (executed, false),
-        None => on_revm(env, state, sender, tx, limit)?,
+    let at = state.read_account(sender);
+    state.trace.accounts[at].found.can_pay_for(tx)?;
+    tx.to().into_iter().for_each(|to| _ = state.read_account(to));
+    let kind = Kind::of(env, tx);
+    let direct = match kind {
+        Some(kind) => kind.tree().and_then(|tree| paths::run(&tree, env, state, tx)),
+        None => pay(env, state, sender, tx),
     };
-    let tip_per_gas = if is_tip_burnt { 0 } else { price - u128::from(env.base_fee()) };
-    let tip = U256::from(tip_per_gas) * U256::from(executed.gas_used);
-    executed.record_balance(operator, U256::ZERO, tip);
-    Ok(Ran { executed, tip })
+    if let Some((executed, _)) = direct {
+        return Ok(Ran::without_evm(env, tx, executed));
+    }
+    let (executed, is_tip_burnt) = on_revm(env, state, sender, tx, limit)?;
+    if let Some(kind) = kind {
+        paths::learn((kind, tuning.price_of_learning), env, state, tx, &executed);
+    }
+    Ok(match is_tip_burnt {
+        true => Ran { executed, tip: U256::ZERO, is_on_evm: true },
+        false => Ran { is_on_evm: true, ..Ran::without_evm(env, tx, executed) },
+    })
+}
+
+/// `None` for anything but a payment between two accounts with no code, which the payer can afford.
+pub(crate) fn pay(
+    env: &BlockEnv,
+    state: &mut Overlay,
+    sender: Address,
+    tx: &TxEnvelope,
+) -> Option<(Executed, Coin)> {
+    let payee = coin::payee(sender, tx)?;
+    let at = state.read_account(payee);
+    let is_new = coin::is_payee_new(&state.trace.accounts[at].found)?;
+    let (executed, coin) = coin::payment(env, [sender, payee], tx, is_new);
+    coin.settle(&mut state.trace.accounts)?;
+    Some((executed, coin))
 }
 
 /// Also says whether the transaction destroyed the operator's account, and with it the tip.
@@ -79,40 +117,4 @@ fn on_revm(
         }
         Ok((executed, is_tip_burnt))
     })
-}
-
-/// Checks the sender's funds, and then makes a plain payment between two accounts with no code,
-/// which needs no EVM. `None` for anything else.
-fn transfer(
-    state: &mut Overlay,
-    sender: Address,
-    tx: &TxEnvelope,
-    price: u128,
-) -> Result<Option<Executed>, NotExecuted> {
-    let payer_index = state.read_account(sender);
-    let mut payer = state.trace.accounts[payer_index].found;
-    payer.can_pay_for(tx)?;
-    let is_plain = tx.input().is_empty()
-        && tx.access_list().is_none_or(|list| list.is_empty())
-        && tx.authorization_list().is_none()
-        && !payer.has_code();
-    // Every precompile's address is below 2^16.
-    let Some(to) = tx.to().filter(|to| is_plain && *to != sender && to[..18] != [0; 18]) else {
-        return Ok(None);
-    };
-    let payee_index = state.read_account(to);
-    let mut payee = state.trace.accounts[payee_index].found;
-    if payee.has_code() {
-        return Ok(None);
-    }
-    let creates_account = payee == AccountView::default() && !tx.value().is_zero();
-    let mut executed = Executed::payment(to, tx.value(), creates_account);
-    let fee = U256::from(price) * U256::from(TRANSFER_GAS);
-    payer.nonce += 1;
-    payer.balance -= tx.value() + fee;
-    payee.balance += tx.value();
-    state.trace.accounts[payer_index].written = Some(payer);
-    state.trace.accounts[payee_index].written = Some(payee);
-    executed.record_balance(sender, fee, U256::ZERO);
-    Ok(Some(executed))
 }

@@ -8,6 +8,7 @@ use alloy_primitives::{Address, B256, Bytes, U256};
 use revm::context::{Context, TxEnv};
 use revm::context_interface::{cfg::GasParams, either::Either};
 use revm::handler::{MainnetContext, MainnetEvm};
+use revm::interpreter::InitialAndFloorGas;
 use revm::primitives::hardfork::SpecId;
 use revm::state::{AccountInfo, Bytecode};
 use revm::{Database, MainBuilder};
@@ -16,6 +17,7 @@ use crate::{AccountView, BlockEnv, StateView};
 
 pub const FORK: SpecId = SpecId::OSAKA;
 pub const TRANSFER_GAS: u64 = 21_000;
+pub static GAS: LazyLock<GasParams> = LazyLock::new(|| GasParams::new_spec(FORK));
 
 pub type Evm<DB> = MainnetEvm<MainnetContext<DB>>;
 
@@ -62,17 +64,27 @@ pub fn tx_env(sender: Address, tx: &TxEnvelope) -> TxEnv {
 
 /// The least gas that Ethereum lets `tx` name.
 pub(crate) fn intrinsic_gas(tx: &TxEnvelope) -> u64 {
-    static GAS: LazyLock<GasParams> = LazyLock::new(|| GasParams::new_spec(FORK));
+    let gas = initial_gas(tx);
+    gas.initial_total_gas().max(gas.floor_gas())
+}
+
+/// What a transaction with no authorization pays for, if its code spent and earned back so much.
+pub fn gas_used(initial: InitialAndFloorGas, spent: u64, refund: u64) -> u64 {
+    let spent = initial.initial_total_gas() + spent;
+    (spent - refund.min(spent / GAS.max_refund_quotient())).max(initial.floor_gas())
+}
+
+/// What `tx` costs before any code runs, and the least that its data costs.
+pub fn initial_gas(tx: &TxEnvelope) -> InitialAndFloorGas {
     let access = tx.access_list().map_or(&[][..], |list| list);
-    let gas = GAS.initial_tx_gas(
+    GAS.initial_tx_gas(
         tx.input(),
         tx.is_create(),
         access.len() as u64,
         access.iter().map(|item| item.storage_keys.len() as u64).sum(),
         tx.authorization_count().unwrap_or(0),
         None,
-    );
-    gas.initial_total_gas().max(gas.floor_gas())
+    )
 }
 
 /// An account as revm wants it. No empty account is ever stored, so empty means absent.

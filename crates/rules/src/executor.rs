@@ -103,6 +103,14 @@ impl Executed {
         Self { success: true, gas_used: crate::evm::TRANSFER_GAS, work, parties, ..Self::default() }
     }
 
+    /// Another run of the same instructions, which spent no nonce but its own. The caller records each
+    /// balance that it changed.
+    pub fn again(&self, gas_used: u64, logs: Vec<Log>) -> Self {
+        let Self { success, work, storage_gas, .. } = *self;
+        let parties = self.parties.clone();
+        Self { success, gas_used, work, storage_gas, logs, parties, ..Self::default() }
+    }
+
     /// revm's result. The caller records each account that it touched.
     pub fn new(result: ExecutionResult, work: Work) -> Self {
         let (success, gas_used) = (result.is_success(), result.tx_gas_used());

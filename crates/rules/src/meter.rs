@@ -43,6 +43,8 @@ pub const SMALL: Work = 40_000;
 pub const LARGE: Work = 200_000;
 /// A node gives up a deferred transaction after this much, and runs it again on another thread.
 pub const LONG: Work = 5_000_000;
+/// What each address and each key of an access list adds.
+pub const LISTED: Work = weights::SLOT_READ;
 
 /// Who pays the operator its tip.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -280,8 +282,7 @@ impl<DB: Database<Error = Infallible>> Meter<DB> {
 /// A transaction's access list and authorizations. What is listed is read at a warm price.
 fn lists(tx: &TxEnv) -> Work {
     let listed = tx.access_list.iter().map(|item| 1 + item.storage_keys.len() as Work);
-    listed.sum::<Work>() * weights::SLOT_READ
-        + tx.authorization_list.len() as Work * weights::AUTHORIZATION
+    listed.sum::<Work>() * LISTED + tx.authorization_list.len() as Work * weights::AUTHORIZATION
 }
 
 /// The code that a creation leaves.

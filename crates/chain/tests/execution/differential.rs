@@ -37,6 +37,7 @@ fn tuned(rng: &mut StdRng) -> ExecutorKind {
         batch_steps,
         steps_ahead: batch_steps * rng.random_range(2..8),
         always_speculates: rng.random_bool(0.7),
+        price_of_learning: 0,
     })
 }
 

@@ -2,11 +2,11 @@
 
 use alloy_primitives::{Address, B256, U256, keccak256};
 use alloy_sol_types::{SolCall, SolValue, sol};
-use kestrel_protocol::{VERSION, gateway};
+use kestrel_protocol::{VERSION, deadline::accept_before_entry, gateway};
 use kestrel_rules::contracts::{from_hex, gateway_code};
 use rand::prelude::*;
 
-use crate::twins::{Twins, seeds, wallet};
+use crate::twins::{RICH, Twins, seeds, wallet};
 
 sol! {
     function transfer(address to, uint256 value);
@@ -31,6 +31,7 @@ fn balance_slot(holder: Address) -> U256 {
 
 /// The last is behind a proxy.
 const TOKENS: usize = 5;
+const OPAQUE: usize = 3;
 
 fn with_token(seed: u64, which: usize) -> Twins {
     let codes: [_; TOKENS] = [
@@ -139,5 +140,43 @@ fn legs_give_the_references_results() {
                 twins.end_block();
             }
         }
+    }
+}
+
+/// Only the first of each form of call, such as one to a new holder, runs on the EVM.
+#[test]
+fn everyday_transactions_need_no_evm_with_the_least_gas_or_a_time_of_acceptance() {
+    const COUNT: u64 = 400;
+    let amount = U256::from(2);
+    for which in 0..TOKENS + 3 {
+        let mut twins =
+            if which < TOKENS { with_token(0, which) } else { with_gateway(0, VERSION) };
+        twins.set(gateway::ADDRESS, U256::from(RICH), &gateway_code(VERSION), Vec::new());
+        for count in 0..COUNT {
+            let [from, to] = [0..6, 7..60].map(|among| wallet(twins.rng.random_range(among)));
+            let id = keccak256(count.to_be_bytes());
+            let (recipient, allocation) = ("bank-02".into(), B256::ZERO);
+            let mut tx = match which.checked_sub(TOKENS) {
+                None => {
+                    twins.call(TOKEN, U256::ZERO, transferCall { to, value: amount }.abi_encode())
+                }
+                Some(0) => twins.call(to, amount, Vec::new()),
+                Some(1) => {
+                    let call = gateway::withdrawCall { reference_: id, allocation, recipient };
+                    twins.call(gateway::ADDRESS, amount, call.abi_encode())
+                }
+                Some(_) => {
+                    let call = gateway::claimCall { deposit: id, amount };
+                    twins.call(gateway::ADDRESS, U256::ZERO, call.abi_encode())
+                }
+            };
+            tx.access_list.0.extend((count % 2 == 0).then(|| accept_before_entry(count)));
+            tx.gas_limit = twins.least_gas(from, &tx);
+            assert!(twins.send(from, tx));
+        }
+        twins.end_block();
+        let expected =
+            if which == OPAQUE { 0.0..=0.0 } else { COUNT as f64 - 12.0..=COUNT as f64 + 0.5 };
+        assert!(expected.contains(&twins.without_evm), "{which}: {}", twins.without_evm);
     }
 }

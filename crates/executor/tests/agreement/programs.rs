@@ -249,7 +249,7 @@ fn send_one(twins: &mut Twins) -> bool {
 
 #[test]
 fn random_programs_give_the_references_results() {
-    let (mut sent, mut succeeded) = (0, 0);
+    let (mut sent, mut succeeded, mut without_evm) = (0, 0, 0.0);
     for seed in seeds(40) {
         let mut twins = Twins::new(seed);
         (0..CONTRACTS).for_each(|own| install(&mut twins, own));
@@ -274,6 +274,9 @@ fn random_programs_give_the_references_results() {
                 _ => {}
             }
         }
+        without_evm += twins.without_evm;
     }
-    assert!(succeeded > sent / 2, "{succeeded} of {sent}");
+    println!("{without_evm} of {sent} needed no EVM");
+    assert!(without_evm > f64::from(sent) / 5.0);
+    assert!(succeeded > sent as usize / 2, "{succeeded} of {sent}");
 }

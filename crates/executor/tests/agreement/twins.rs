@@ -34,6 +34,8 @@ pub fn wallet(index: u8) -> Address {
 pub struct Twins {
     pub rng: StdRng,
     pub env: BlockEnv,
+    /// How many transactions needed no EVM, as a mean over the ways in which they ran.
+    pub without_evm: f64,
     state: State,
     reference: Serial,
     /// The present block's transactions, each with what the reference made of it.
@@ -52,7 +54,14 @@ impl Twins {
             blocked: Default::default(),
         };
         let (rng, state) = (StdRng::seed_from_u64(seed), State::default());
-        let mut twins = Self { rng, reference: reference(&state, &env), env, state, block: vec![] };
+        let mut twins = Self {
+            rng,
+            reference: reference(&state, &env),
+            env,
+            state,
+            block: vec![],
+            without_evm: 0.0,
+        };
         (0..8).for_each(|index| twins.set(wallet(index), U256::from(RICH), &[], Vec::new()));
         twins
     }
@@ -116,7 +125,7 @@ impl Twins {
     }
 
     /// The least with which it does what it would with more.
-    fn least_gas(&mut self, from: Address, tx: &TxEip1559) -> u64 {
+    pub fn least_gas(&mut self, from: Address, tx: &TxEip1559) -> u64 {
         let mut outcome = |gas_limit| {
             let tx = self.signed(from, TxEip1559 { gas_limit, ..tx.clone() });
             self.reference.execute(&tx, LARGE).map(|it| (it.success, it.gas_used, it.logs))
@@ -163,6 +172,7 @@ impl Twins {
                 batch_steps,
                 steps_ahead: 4 * batch_steps,
                 always_speculates,
+                price_of_learning: 0,
             };
             let mut fast = Fast::new(Arc::new(self.state.clone().into()), self.env.clone(), tuning);
             for (index, (step, expected)) in block.iter().enumerate() {
@@ -173,6 +183,7 @@ impl Twins {
                 let result = format!("{:?}", run(&mut fast, tx));
                 assert_eq!(result, *expected, "{tuning:?}, {}: {:?}", tx.sender, tx.envelope());
             }
+            self.without_evm += fast.without_evm() as f64 / ways.len() as f64;
             assert_eq!(fast.unhashed().state().root(), after.root(), "{tuning:?}");
         }
         self.env.timestamp += self.rng.random_range(0..3);
