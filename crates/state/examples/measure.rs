@@ -1,5 +1,6 @@
 //! Times the state at a given size: `cargo run --release -p kestrel-state --example measure --
-//! WALLETS CHANGED_LEAVES`. Each wallet has an account and a slot in one token. Linux only.
+//! WALLETS CHANGED_LEAVES [HELD_BLOCKS]`. Each wallet has an account and a slot in one token. With
+//! `HELD_BLOCKS`, it holds one state for that many blocks, as a slow snapshot does, and reads no file. Linux only.
 
 use std::hint::black_box;
 use std::io::sink;
@@ -14,6 +15,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const TOKEN: Address = Address::ZERO;
 const VERSIONS: usize = 12;
+const RICH: U256 = U256::from_limbs([u64::MAX, 0xffff, 0, 0]);
 
 /// Runs `work`, which repeats something `times` times, and prints what one repeat cost.
 fn measure<T>(name: &str, times: usize, work: impl FnOnce() -> T) -> T {
@@ -38,48 +40,54 @@ fn print_growth(each: &str, before_mib: f64, count: usize) {
     println!("  {:.0} bytes {each}", (usage().1 - before_mib) * 1_048_576.0 / count as f64);
 }
 
-fn token<'a>(
-    owners: impl Iterator<Item = &'a Address>,
-    value: U256,
-) -> (Address, Option<AccountChange>) {
-    let storage = owners.map(|owner| (owner.into_word().into(), value)).collect();
+fn token(storage: Vec<(U256, U256)>) -> (Address, Option<AccountChange>) {
     (TOKEN, Some(AccountChange { storage, ..Default::default() }))
 }
 
+/// A fifth of its writes go to a thousand busy wallets, and one in fifty to a new one.
 fn random_block(wallets: &[Address], leaves: usize, rng: &mut StdRng) -> Changes {
-    let balance = U256::from(rng.random::<u64>());
-    let change = Some(AccountChange { nonce: 1, balance, ..Default::default() });
-    let mut accounts: Vec<_> =
-        wallets.choose_multiple(rng, leaves / 2).map(|&wallet| (wallet, change.clone())).collect();
-    accounts.push(token(wallets.choose_multiple(rng, leaves / 2), balance));
+    let mut write = || {
+        let wallet = match rng.random_range(0..50) {
+            0 => Address::from(rng.random::<[u8; 20]>()),
+            1..=10 => *wallets[..wallets.len().min(1_000)].choose(rng).unwrap(),
+            _ => *wallets.choose(rng).unwrap(),
+        };
+        (wallet, RICH - U256::from(rng.random::<u64>()))
+    };
+    let (coins, tokens) = [(); 2].map(|()| Vec::from_iter((0..leaves / 2).map(|_| write()))).into();
+    let change = |balance| Some(AccountChange { nonce: 1, balance, ..Default::default() });
+    let mut accounts = Vec::from_iter(coins.into_iter().map(|(at, balance)| (at, change(balance))));
+    accounts.push(token(tokens.into_iter().map(|(at, it)| (at.into_word().into(), it)).collect()));
     Changes { accounts, code: vec![] }
 }
 
 fn main() {
     let number = |n| std::env::args().nth(n).and_then(|arg| arg.parse::<usize>().ok());
     let (count, leaves) = (number(1).unwrap_or(400_000), number(2).unwrap_or(6_000));
-    let (rng, empty, rich) =
-        (&mut StdRng::seed_from_u64(1), State::default(), U256::from(u128::MAX >> 48));
+    let (rng, empty) = (&mut StdRng::seed_from_u64(1), State::default());
     let wallets: Vec<_> =
         (0..count).map(|i| Address::from_word(keccak256(i.to_be_bytes()))).collect();
 
     let before = usage().1;
     let mut versions = vec![measure("genesis", 1, || {
-        let token = Changes { accounts: vec![token([].iter(), rich)], code: vec![] };
+        let token = Changes { accounts: vec![token(Vec::new())], code: vec![] };
         let slots_of = |owners: &[Address]| owners.iter().map(|it| it.into_word()).collect();
         empty
             .apply(&token)
-            .with_slots(&TOKEN, &wallets, slots_of, rich)
-            .with_wallets(&wallets, rich)
+            .with_slots(&TOKEN, &wallets, slots_of, RICH)
+            .with_wallets(&wallets, RICH)
     })];
     print_growth("a wallet", before, count);
-    let blocks: Vec<_> = (0..VERSIONS).map(|_| random_block(&wallets, leaves, rng)).collect();
-    let before = usage().1;
+    let mut blocks = || Vec::from_iter((0..VERSIONS).map(|_| random_block(&wallets, leaves, rng)));
+    let (first_blocks, before) = (blocks(), usage().1);
     measure("apply, keeping 12 versions", VERSIONS, || {
-        blocks.iter().for_each(|block| versions.push(versions.last().unwrap().apply(block)));
+        first_blocks.iter().for_each(|block| versions.push(versions.last().unwrap().apply(block)));
     });
     print_growth("a changed leaf", before, VERSIONS * leaves);
-    for _ in 0..2 {
+    drop(first_blocks);
+    let held = number(3).map(|_| versions[VERSIONS].clone());
+    for _ in 0..number(3).map_or(2, |blocks| blocks / VERSIONS) {
+        let blocks = blocks();
         measure("apply, and free the oldest", VERSIONS, || {
             for block in &blocks {
                 versions.push(versions.last().unwrap().apply(block));
@@ -87,15 +95,23 @@ fn main() {
             }
         });
     }
-    let state = &versions[VERSIONS];
     let picks: Vec<_> = (0..1_000_000).map(|_| *wallets.choose(rng).unwrap()).collect();
-    measure("1,000,000 account reads", 1, || {
-        picks.iter().filter_map(|w| black_box(state.account(w))).count()
-    });
-
-    measure("the same, 512 together", 1, || {
-        picks.chunks(512).for_each(|wallets| drop(black_box(state.wallets(wallets))));
-    });
+    for state in [&versions[VERSIONS], &versions[VERSIONS - 8]] {
+        println!("state {}", state.root());
+        measure("1,000,000 account reads", 1, || {
+            picks.iter().filter_map(|w| black_box(state.account(w))).count()
+        });
+        measure("the same, 512 together", 1, || {
+            picks.chunks(512).for_each(|wallets| drop(black_box(state.wallets(wallets))));
+        });
+        let proofs = measure("1,000 proofs", 1, || {
+            Vec::from_iter(picks[..1_000].iter().flat_map(|wallet| state.account_proof(wallet)))
+        });
+        println!("  their hash is {}", keccak256(proofs.concat()));
+    }
+    if let Some(held) = held {
+        return measure("write the held state's image", 1, || held.write_image(sink()).unwrap());
+    }
 
     let deltas = measure("write a delta", VERSIONS, || {
         Vec::from_iter(versions.windows(2).map(|pair| {
