@@ -15,7 +15,7 @@ use kestrel_rules::{
     AccountView, BlockEnv, Boundary, CrossBlockState, Execution, Parent, PriceFloor, Receipt,
     Refusal, StateView, Tx,
 };
-use kestrel_state::State;
+use kestrel_state::{Side, State};
 
 use crate::executors::{AnyExecutor, ExecutorKind};
 use crate::v1;
@@ -68,6 +68,14 @@ impl Block {
             cross_block,
             needs_upgrade,
         }
+    }
+
+    /// The same without its body, as the parent of blocks that are not the chain's next.
+    pub fn aside(&self, side: Side) -> Arc<Self> {
+        let (env, state, cross_block) =
+            (self.env.clone(), self.state.aside(side), self.cross_block.clone());
+        let block = Self::without_body(self.proposal(), env, self.start, state, cross_block);
+        Arc::new(Self { needs_upgrade: self.needs_upgrade, ..block })
     }
 
     pub fn hash(&self) -> BlockHash {

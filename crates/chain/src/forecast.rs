@@ -14,6 +14,7 @@ use alloy_primitives::map::{AddressSet, HashMap};
 use kestrel_protocol::holds::HoldEntry;
 use kestrel_protocol::{Answer, Denial, HoldPoint, Position, Question, Reason};
 use kestrel_rules::meter::Work;
+use kestrel_state::Side;
 
 use crate::{Block, ExecutorKind, PendingBlock, PendingState, StateView, Step, Stop, next_cut_ms};
 
@@ -77,6 +78,8 @@ impl Forecast {
     }
 
     fn new(Start { origin, executor, tip, listed }: Start) -> Self {
+        // Its blocks' ends are guesses, so their hashes would be too.
+        let tip = tip.aside(Side::Unhashed);
         let scenario = |answer| Scenario {
             answer,
             pending: PendingBlock::on(executor, tip.clone()),

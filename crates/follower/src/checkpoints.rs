@@ -13,12 +13,12 @@ use tokio::time::{Instant, sleep, timeout};
 use super::store::{Offer, Store};
 
 /// A checkpoint is due once a restart would replay this many records or this much heavy work, or
-/// after this many block intervals. The last one's state stays in memory until then, and soon shares
-/// little with the head's.
+/// after this many block intervals. The last one's state stays in memory until then, and with it every
+/// leaf that has been replaced since.
 const DUE_RECORDS: u64 = 100_000;
 const DUE_WORK: Work = 1_000_000_000;
 const DUE_INTERVALS: f64 = 5.0;
-/// The rest after each. Blocks change many of the same nodes, so one delta for three is cheaper.
+/// The rest after each. Blocks change many of the same leaves, so one delta for three is cheaper.
 const REST_INTERVALS: f64 = 2.5;
 /// Whoever waits for a certain block gives up if it falls this far behind the offers.
 const OFFERS_AT_ONCE: usize = 16;

@@ -5,25 +5,25 @@
 
 use std::sync::Arc;
 
-use alloy_primitives::{Address, B256, KECCAK256_EMPTY, U256, keccak256};
+use alloy_primitives::{Address, B256, U256, keccak256};
 use kestrel_crypto::keccak_each;
 use rayon::prelude::*;
 
-use crate::account::{AccountLeaf, Storage, storage_of};
-use crate::node::Value;
+use crate::account::{self, Account};
 use crate::state::{State, Version};
-use crate::trie::{PARALLEL_CHANGES, Trie, order};
-
-const KEYS_PER_UPDATE: usize = 1 << 13;
+use crate::trie::{Kind, PARALLEL_CHANGES, order};
 
 impl State {
     /// The state in which each of `wallets` is a new account holding `balance`.
     #[must_use]
     pub fn with_wallets(&self, wallets: &[Address], balance: U256) -> Self {
-        let wallet = AccountLeaf::new(0, balance, KECCAK256_EMPTY, Storage::default());
-        let keys = sorted_keys(wallets, |some| keccak_each(some));
-        let accounts = filled(&self.0.accounts, &keys, Some(wallet));
-        Self(Arc::new(Version { accounts, code: self.0.code.clone() }))
+        let (keys, mut next) =
+            (sorted_keys(wallets, |some| keccak_each(some)), Version::clone(&self.0));
+        self.0.storage_roots(&keys).iter().for_each(|(key, _)| _ = next.storages.remove(key));
+        next.accounts = next.accounts.update((Kind::Accounts, next.mode), &keys, |_, out| {
+            account::pack_wallet(0, &balance, out)
+        });
+        Self(Arc::new(next))
     }
 
     /// The state in which `contract`, if it exists, has `value` in one more slot for each of `owners`.
@@ -36,13 +36,16 @@ impl State {
         slots_of: impl Fn(&[Address]) -> Vec<B256> + Sync,
         value: U256,
     ) -> Self {
+        let Some(old) = self.account(contract) else { return self.clone() };
         let keys = sorted_keys(owners, |some| keccak_each(slots_of(some)));
-        let accounts = self.0.accounts.update(&[(keccak256(contract), ())], |old, ()| {
-            let value = Some(value).filter(|value| !value.is_zero());
-            let storage = Storage(filled(&storage_of(old).0, &keys, value));
-            old.map(|old| AccountLeaf::new(old.nonce, old.balance, old.code_hash(), storage))
-        });
-        Self(Arc::new(Version { accounts, code: self.0.code.clone() }))
+        let storage = self.storage_of(contract).write(self.0.mode, &keys, |_| value);
+        let (key, new) = (keccak256(contract), Account { storage_root: storage.root(), ..old });
+        let mut next = Version::clone(&self.0);
+        next.set_storage(&key, storage);
+        next.accounts = next
+            .accounts
+            .update((Kind::Accounts, next.mode), &[key], |_, out| account::pack(&new, out));
+        Self(Arc::new(next))
     }
 }
 
@@ -56,14 +59,4 @@ fn sorted_keys(
     keys.par_sort_unstable_by_key(order);
     keys.dedup();
     keys
-}
-
-/// Each run of keys goes into its own copy of `trie`, and the copies are spliced together.
-fn filled<V: Value>(trie: &Trie<V>, keys: &[B256], value: Option<V>) -> Trie<V> {
-    let copies = keys.par_chunks(KEYS_PER_UPDATE).map(|keys| {
-        let changes = Vec::from_iter(keys.iter().map(|key| (*key, ())));
-        (&keys[0], trie.update(&changes, |_, ()| value.clone()))
-    });
-    let spliced = copies.reduce_with(|(first, low), (key, high)| (first, low.spliced(key, &high)));
-    spliced.map_or_else(|| trie.clone(), |(_, all)| all)
 }

@@ -15,6 +15,11 @@ pub(crate) fn nibble(key: &[u8], depth: usize) -> usize {
 /// How many nibbles two keys share at their start.
 #[inline]
 pub(crate) fn shared_nibbles(a: &[u8], b: &[u8]) -> usize {
+    if let (Some(a), Some(b)) = (a.first_chunk(), b.first_chunk())
+        && a != b
+    {
+        return (u64::from_be_bytes(*a) ^ u64::from_be_bytes(*b)).leading_zeros() as usize / 4;
+    }
     match a.iter().zip(b).position(|(a, b)| a != b) {
         Some(byte) => 2 * byte + usize::from(a[byte] >> 4 == b[byte] >> 4),
         None => 2 * a.len().min(b.len()),
@@ -44,18 +49,8 @@ const HASH_CODE: u8 = EMPTY_STRING_CODE + 32;
 const HASH_LENGTH: u8 = 33;
 
 impl Reference {
-    /// Stands in until a new node is hashed.
+    /// Stands for no node, or one that is yet to be hashed.
     pub const BLANK: Self = Self { bytes: [0; 32], length: 0 };
-
-    pub const BYTES: usize = 33;
-
-    pub fn from_bytes([bytes @ .., length]: &[u8; Self::BYTES]) -> Self {
-        Self { bytes: *bytes, length: *length }
-    }
-
-    pub fn to_bytes(self) -> [u8; Self::BYTES] {
-        B256::new(self.bytes).concat_const([self.length].into()).0
-    }
 
     /// The reference to the node that `encode` writes.
     pub fn to(encode: impl FnOnce(&mut Vec<u8>)) -> Self {
@@ -108,6 +103,12 @@ impl Reference {
         self.length == 0
     }
 
+    /// `None` if it is blank, or its node lies inside its parent.
+    #[inline]
+    pub fn hash(&self) -> Option<&B256> {
+        (self.length == HASH_LENGTH).then(|| (&self.bytes).into())
+    }
+
     /// The trie's root, if this refers to its top node, which is hashed however short it is.
     pub fn root(&self) -> B256 {
         match self.length {
@@ -133,6 +134,13 @@ impl Reference {
     }
 }
 
+impl From<B256> for Reference {
+    #[inline]
+    fn from(hash: B256) -> Self {
+        Self { bytes: hash.0, length: HASH_LENGTH }
+    }
+}
+
 /// Appends `len` empty strings, to be written over.
 #[inline]
 fn make_room(len: usize, out: &mut Vec<u8>) -> &mut [u8] {
@@ -151,10 +159,30 @@ impl Path<'_> {
     /// Writes a leaf at the end of this path, which runs to the end of its key.
     #[inline]
     pub fn encode_leaf(&self, value: &[u8], out: &mut Vec<u8>) {
-        encode_header(EMPTY_LIST_CODE, self.length() + value.length(), out);
+        self.begin_leaf(value.length(), out);
+        encode_string(value, out);
+    }
+
+    /// Writes all of that leaf but its value, whose RLP takes `value_bytes`.
+    #[inline(always)]
+    pub fn begin_leaf(&self, value_bytes: usize, out: &mut Vec<u8>) {
+        let (start, whole_bytes) = (self.nibbles.start, self.nibbles.len() / 2);
+        if let Ok(key) = <&[u8; 32]>::try_from(self.key)
+            && whole_bytes >= 16
+        {
+            // The state's leaves nearly all come here, and copies of fixed sizes are several times quicker.
+            encode_header(EMPTY_LIST_CODE, 2 + whole_bytes + value_bytes, out);
+            let end = out.len() + 2 + whole_bytes;
+            let flags = if start % 2 == 1 { 0x30 | key[start / 2] & 15 } else { 0x20 };
+            let path = room::<34>(0, out);
+            (path[0], path[1]) = (EMPTY_STRING_CODE + 1 + whole_bytes as u8, flags);
+            path[2..18].copy_from_slice(&key[32 - whole_bytes..][..16]);
+            path[whole_bytes - 14..][..16].copy_from_slice(&key[16..]);
+            return out.truncate(end);
+        }
+        encode_header(EMPTY_LIST_CODE, self.length() + value_bytes, out);
         let mut rest = self.encode_flags(0x20, out);
         out.extend_from_slice(&self.key[rest.next().map_or(self.key.len(), |at| at / 2)..]);
-        encode_string(value, out);
     }
 
     pub fn encode_extension(&self, branch: &Reference, out: &mut Vec<u8>) {
@@ -205,18 +233,63 @@ pub(crate) fn encode_branch<'a>(
     encode_string(value, out);
 }
 
+/// [`encode_branch`] for `count` children that are all hashes, and no value.
+#[inline(always)]
+pub(crate) fn encode_hashes(
+    count: usize,
+    children: impl Iterator<Item = (usize, B256)>,
+    out: &mut Vec<u8>,
+) {
+    let length = 17 + 32 * count;
+    encode_header(EMPTY_LIST_CODE, length, out);
+    let mut next = 0;
+    for (slot, hash) in children {
+        let end = out.len() + slot - next + 33;
+        let child = &mut room::<48>(EMPTY_STRING_CODE, out)[(slot - next) & 15..];
+        child[0] = HASH_CODE;
+        child[1..33].copy_from_slice(&hash.0);
+        out.truncate(end);
+        next = slot + 1;
+    }
+    let end = out.len() + 17 - next;
+    room::<17>(EMPTY_STRING_CODE, out);
+    out.truncate(end);
+}
+
 /// alloy's encoders write through a trait object, which cost more than hashing the node.
-#[inline]
+#[inline(always)]
 fn encode_header(code: u8, len: usize, out: &mut Vec<u8>) {
     match len {
         ..56 => out.push(code + len as u8),
         56..256 => out.extend_from_slice(&[code + 56, len as u8]),
-        _ => {
-            let digits = &len.to_be_bytes()[len.leading_zeros() as usize / 8..];
-            out.push(code + 55 + digits.len() as u8);
-            digits.iter().for_each(|digit| out.push(*digit));
-        }
+        _ => encode_long_header(code, len, out),
     }
+}
+
+fn encode_long_header(code: u8, len: usize, out: &mut Vec<u8>) {
+    let digits = &len.to_be_bytes()[len.leading_zeros() as usize / 8..];
+    out.push(code + 55 + digits.len() as u8);
+    digits.iter().for_each(|digit| out.push(*digit));
+}
+
+/// Appends bytes that are usually a number's, for which a call to copy them would cost the most.
+#[inline(always)]
+pub(crate) fn append(bytes: &[u8], out: &mut Vec<u8>) {
+    if !(8..=16).contains(&bytes.len()) {
+        return out.extend_from_slice(bytes);
+    }
+    let (end, last) = (out.len() + bytes.len(), bytes.len() - 8);
+    let both = room::<16>(0, out);
+    both[..8].copy_from_slice(&bytes[..8]);
+    both[last..][..8].copy_from_slice(&bytes[last..]);
+    out.truncate(end);
+}
+
+/// Appends `N` of `filler`, to be written over.
+#[inline(always)]
+pub(crate) fn room<const N: usize>(filler: u8, out: &mut Vec<u8>) -> &mut [u8; N] {
+    out.extend_from_slice(&[filler; N]);
+    out.last_chunk_mut().expect("it was just added")
 }
 
 #[inline]
@@ -224,5 +297,5 @@ fn encode_string(bytes: &[u8], out: &mut Vec<u8>) {
     if !matches!(bytes, [..EMPTY_STRING_CODE]) {
         encode_header(EMPTY_STRING_CODE, bytes.len(), out);
     }
-    out.extend_from_slice(bytes);
+    append(bytes, out);
 }

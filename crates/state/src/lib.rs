@@ -1,10 +1,11 @@
-//! Ethereum world state on a copy-on-write Merkle-Patricia trie.
+//! Ethereum world state on a Merkle-Patricia trie that is updated in place.
 //!
 //! # Invariants
 //!
-//! - A [`State`] never changes. [`State::apply`] makes a new one that shares every untouched node,
-//!   so forking and rewinding cost nothing.
-//! - Every node is hashed when it is made, so [`State::root`] is a read.
+//! - A [`State`] never changes. [`State::apply`] makes a new one, and writes the one copy of the leaves
+//!   that both share. The older state then reads through a list of what was replaced, which takes about
+//!   50 bytes a leaf and is freed once no state needs it.
+//! - A state is hashed when it is made, so [`State::root`] is a read.
 //! - A root depends only on contents, never on the order of changes or the number of threads.
 //!
 //! # Crash recovery
@@ -13,14 +14,10 @@
 //! [`State::read_delta`] recomputes the root, so a damaged stream cannot yield a state.
 
 mod account;
-mod bucket;
 mod bulk;
 mod delta;
-mod diff;
 mod encoding;
 mod in_order;
-mod leaves;
-mod node;
 mod ordered;
 mod reaper;
 mod span;
@@ -28,6 +25,7 @@ mod state;
 mod trie;
 #[cfg(test)]
 mod vectors;
+mod writing;
 
 pub use account::{Account, Storage};
 pub use delta::ReadError;
@@ -37,3 +35,4 @@ pub use ordered::{RUN, RunHasher, RunRoot, ordered_root, ordered_root_around, so
 pub use reaper::free_later;
 pub use span::{SPAN_BYTES, Span};
 pub use state::State;
+pub use writing::Side;

@@ -4,12 +4,14 @@ use alloy_primitives::B256;
 use alloy_trie::EMPTY_ROOT_HASH;
 
 use crate::encoding::{Path, Reference, encode_branch, nibble, runs, shared_nibbles};
-use crate::trie::in_halves;
 
 /// The keys of this many items, from any multiple of it but 0, differ in exactly their last three
 /// nibbles. So they make a subtree whose hash depends on nothing else in the list.
 pub const RUN: usize = 1 << (4 * RUN_NIBBLES);
 const RUN_NIBBLES: usize = 3;
+
+/// More keys than this are split up, so that a level's messages stay in the core's cache.
+const KEYS_AT_ONCE: usize = 128;
 
 #[derive(Clone, Copy)]
 pub struct RunRoot(Reference);
@@ -130,9 +132,16 @@ fn references<K: AsRef<[u8]> + Sync, T: Sync>(
     level: &[Subtree<K, T>],
     encode: &(impl Fn(&T, &mut Vec<u8>) + Sync),
 ) -> Vec<Reference> {
-    if let Some(all) = in_halves(level, |tree| tree.further.len(), |half| references(half, encode))
+    if level.is_empty() {
+        return Vec::new();
+    } else if level.len() > 1
+        && level.iter().map(|it| it.further.len()).sum::<usize>() >= KEYS_AT_ONCE
     {
-        return all;
+        let (left, right) = level.split_at(level.len() / 2);
+        let (mut made, rest) =
+            rayon::join(|| references(left, encode), || references(right, encode));
+        made.extend(rest);
+        return made;
     }
     let below: Vec<_> = level.iter().flat_map(Subtree::children).collect();
     let made = references(&below, encode);

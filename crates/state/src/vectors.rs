@@ -10,7 +10,7 @@ use alloy_primitives::{B256, Bytes, keccak256};
 use serde_json::Value;
 
 use crate::sorted_root;
-use crate::trie::Trie;
+use crate::trie::{Kind, Mode, Trie};
 
 const FILES: [&str; 5] = [
     "trietest.json",
@@ -45,10 +45,12 @@ fn trie_tests_pass() {
         let hashed_keys = file.contains("secure");
         for (name, case) in cases {
             let root: B256 = case["root"].as_str().unwrap().parse().unwrap();
-            let (mut map, mut trie) = (BTreeMap::new(), Trie::<Bytes>::default());
+            let (mut map, mut trie) = (BTreeMap::new(), Trie::default());
             for (key, value) in steps(&case["in"]) {
                 let hash = keccak256(&key);
-                trie = trie.update(&[(hash, &value)], |_, &value| value.clone());
+                trie = trie.update((Kind::Plain, Mode::default()), &[hash], |_, out| {
+                    out.extend(value.iter().flatten())
+                });
                 map.insert(if hashed_keys { hash.into() } else { key }, value);
             }
             let entries: Vec<_> =

@@ -6,7 +6,7 @@ use alloy_sol_types::SolEvent;
 use kestrel_executor::View;
 use kestrel_protocol::Changes;
 use kestrel_rules::{AccountView, StateView, blocked, contracts::installed_by_upgrade, v1};
-use kestrel_state::State;
+use kestrel_state::{Side, State};
 use revm::context::Transaction;
 use revm::state::EvmState;
 
@@ -67,7 +67,7 @@ fn open(parent: &Block, block: &Block) -> (State, Vec<Changes>) {
         parent.env.blocked.clone().amend(amendment, parent.account(blocked::ADDRESS))
     });
     let all = Vec::from_iter(leaving_v1.into_iter().chain(installed).chain(wallets));
-    (all.iter().fold(parent.state.clone(), |state, changes| state.apply(changes)), all)
+    (all.iter().fold(parent.state.aside(Side::Draft), |state, changes| state.apply(changes)), all)
 }
 
 /// The state on which `block`'s first transaction ran.

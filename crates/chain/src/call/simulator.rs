@@ -7,7 +7,7 @@ use alloy_consensus::{
 use alloy_primitives::{B256, Bloom, Log, U256};
 use kestrel_protocol::{BlockHash, Changes};
 use kestrel_rules::{StateView, evm};
-use kestrel_state::State;
+use kestrel_state::{Side, State};
 use revm::state::EvmState;
 
 use super::{
@@ -43,7 +43,7 @@ pub struct Writes(EvmState);
 
 impl<'a> Simulator<'a> {
     pub fn after(block: &'a Block, validates: bool) -> Self {
-        let (parent, trie) = (block.hash(), Some(block.state.clone()));
+        let (parent, trie) = (block.hash(), Some(block.state.aside(Side::Draft)));
         Self { parent, trie, ..Self::after_pending(block, validates) }
     }
 

@@ -32,7 +32,7 @@ const CALLS_PER_PEER: usize = 16;
 const SPANS_AHEAD: usize = 256;
 /// A peer that takes longer over one span is not asked again.
 const SPAN_LIMIT: Duration = Duration::from_secs(5);
-/// An old state comes to share less and less with the head's, so none is kept for longer.
+/// An old state keeps every leaf that has been replaced since, so none is kept for longer.
 const LONGEST_LOAN: Duration = Duration::from_secs(600);
 
 #[derive(Serialize, Deserialize)]

@@ -3,9 +3,11 @@
 use std::io::{self, Write};
 
 use alloy_primitives::KECCAK256_EMPTY;
+use alloy_trie::EMPTY_ROOT_HASH;
+use imbl::ordmap::DiffItem;
 
 use super::{AccountDelta, Entry, Frame, Key, MAGIC, VERSION, Word};
-use crate::account::{AccountLeaf, storage_of};
+use crate::account::{self, Account, Storage, unpack_slot};
 use crate::in_order::map_in_order;
 use crate::span::{SPAN_BYTES, Span};
 use crate::state::State;
@@ -23,9 +25,11 @@ impl State {
     pub fn write_delta(&self, base: &State, mut out: impl Write) -> io::Result<()> {
         self.write_around(base, &mut out, |out| {
             let mut writer = Writer { out, accounts: Vec::new(), leaves: 0 };
-            self.0
-                .accounts
-                .diff(&base.0.accounts, |key, old, new| writer.account(key, old, new))?;
+            self.0.accounts.diff(&base.0.accounts, |leaf| {
+                let account = account::unpack(leaf.value);
+                let new = account.and_then(|it| self.storage_at(leaf.key, &it));
+                writer.account(leaf.key, account, [base.0.storage(leaf.key), new])
+            })?;
             writer.flush_accounts()
         })
     }
@@ -56,37 +60,45 @@ impl State {
     pub fn encode_span(&self, span: &Span) -> io::Result<Vec<u8>> {
         let (mut accounts, mut room) = (Vec::new(), 0..MOST_SPAN_LEAVES);
         let mut count = || room.next().ok_or_else(|| io::Error::other("the span is too long"));
-        self.0.accounts.each_in(span.accounts(), |key, account| {
+        self.0.accounts.each_in(span.accounts(), |leaf| {
+            let account = account::unpack(leaf.value).expect("a leaf has a value");
             let mut slots = Vec::new();
-            if let Some(storage) = account.storage() {
-                storage.0.each_in(span.slots_of(key), |slot, value| {
-                    count().map(|_| slots.push((*slot, Word::from(*value))))
+            if let Some(storage) = self.storage_at(leaf.key, &account) {
+                storage.0.each_in(span.slots_of(leaf.key), |slot| {
+                    count().map(|_| slots.push((*slot.key, unpack_slot(slot.value).into())))
                 })?;
             }
-            count().map(|_| accounts.push((*key, Some(AccountDelta::new(account, slots)))))
+            // A frame that starts with an account and none of its slots says that no more of them follow.
+            if slots.is_empty() && span.to.is_some_and(|to| to.account == *leaf.key) {
+                return Ok(());
+            }
+            count().map(|_| accounts.push((*leaf.key, Some(AccountDelta::new(&account, slots)))))
         })?;
         encode(&Frame::Accounts(accounts))
     }
 
+    fn storage_at(&self, key: &Key, account: &Account) -> Option<&Storage> {
+        (account.storage_root != EMPTY_ROOT_HASH).then(|| self.0.storage(key))?
+    }
+
     fn write_code(&self, base: &State, out: &mut impl Write) -> io::Result<()> {
         let (mut batch, mut bytes) = (Vec::new(), 0);
-        self.0.code.diff(&base.0.code, |_, old, new| {
-            let (None, Some(code)) = (old, new) else { return Ok(()) };
+        for item in base.0.code.diff(&self.0.code) {
+            let DiffItem::Add(_, code) = item else { continue };
             batch.push(code.clone());
             bytes += code.len();
-            if bytes < FRAME_CODE_BYTES {
-                return Ok(());
+            if bytes >= FRAME_CODE_BYTES {
+                bytes = 0;
+                out.write_all(&encode(&Frame::Code(std::mem::take(&mut batch)))?)?;
             }
-            bytes = 0;
-            out.write_all(&encode(&Frame::Code(std::mem::take(&mut batch)))?)
-        })?;
+        }
         out.write_all(&encode(&Frame::Code(batch))?)
     }
 }
 
 impl AccountDelta {
-    fn new(account: &AccountLeaf, slots: Vec<(Key, Word)>) -> Self {
-        let code_hash = Some(account.code_hash()).filter(|hash| *hash != KECCAK256_EMPTY);
+    fn new(account: &Account, slots: Vec<(Key, Word)>) -> Self {
+        let code_hash = Some(account.code_hash).filter(|hash| *hash != KECCAK256_EMPTY);
         Self { nonce: account.nonce, balance: account.balance.into(), code_hash, slots }
     }
 }
@@ -98,17 +110,19 @@ struct Writer<W> {
 }
 
 impl<W: Write> Writer<W> {
+    /// `storages` are its old one and its new one.
     fn account(
         &mut self,
         key: &Key,
-        old: Option<&AccountLeaf>,
-        new: Option<&AccountLeaf>,
+        new: Option<Account>,
+        storages: [Option<&Storage>; 2],
     ) -> io::Result<()> {
-        let delta = |slots| new.map(|new| AccountDelta::new(new, slots));
+        let delta = |slots| new.map(|new| AccountDelta::new(&new, slots));
         let mut slots = Vec::new();
-        if new.is_some_and(|new| new.storage().or(old.and_then(AccountLeaf::storage)).is_some()) {
-            storage_of(new).0.diff(&storage_of(old).0, |slot, _, value| {
-                slots.push((*slot, value.copied().unwrap_or_default().into()));
+        if new.is_some() && storages.iter().any(Option::is_some) {
+            let [old, new] = storages.map(|it| it.cloned().unwrap_or_default().0);
+            new.diff(&old, |slot| {
+                slots.push((*slot.key, unpack_slot(slot.value).into()));
                 if self.leaves + slots.len() < FRAME_LEAVES {
                     return Ok(());
                 }

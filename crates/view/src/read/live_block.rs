@@ -19,7 +19,7 @@ use parking_lot::{Mutex, RwLock};
 /// What a transaction and a log take beside their own bytes.
 const TX_BYTES: usize = 768;
 const LOG_BYTES: usize = 128;
-/// A block keeps the nodes of the state trie that it replaced, and gas bounds how many those are.
+/// A block keeps the leaves of the state that it replaced, and gas bounds how many those are.
 const GAS_PER_STATE_BYTE: u64 = 64;
 /// Each block has its own copy of the queue's indexes.
 const QUEUED_BYTES: usize = 512;

@@ -8,6 +8,7 @@ use std::{
 use kestrel_chain::{Block, Diverged};
 use kestrel_follower::Replay;
 use kestrel_node::Node;
+use kestrel_state::Side;
 
 use crate::parts::Parts;
 
@@ -63,7 +64,10 @@ impl<'a> Feed<'a> {
         while self.parts.load.is_strained(Instant::now()) {
             tokio::time::sleep(STRAINED_PAUSE).await;
         }
-        let start = || Replay::new(&self.node.net, self.last.clone());
+        // A block since the node's start shares its state with the chain, which has moved on.
+        let is_shared = self.number() >= blocks.started_from;
+        let last = || if is_shared { self.last.aside(Side::Copy) } else { self.last.clone() };
+        let start = || Replay::new(&self.node.net, last());
         Ok(self.replay.get_or_insert_with(start).next().await?.block)
     }
 }
