@@ -242,7 +242,8 @@ test("a withdrawal is still found once its block has left memory", async () => {
     return /trie/.test((await post(net.url, old)).error?.message ?? "");
   });
   await search(id);
-  await sees("story", RegExp(`finalized.*Time not kept.*${hash}`));
+  // Only the time of its acceptance, which is kept for good, can give the "after".
+  await sees("story", RegExp(`finalized.*Heard here.* after .*${hash}`));
 });
 
 test("a dead node is named, and the chain runs on", async () => {
