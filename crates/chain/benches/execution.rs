@@ -205,14 +205,15 @@ fn main() {
     let pool = rayon::ThreadPoolBuilder::new().thread_name(|index| format!("compute-{index}"));
     pool.build_global().expect("rayon has not started");
     let mut traffic = Traffic::among(wallets as usize);
-    let (_, genesis) = testing::genesis(testing::params(), &traffic.addresses);
     let tokens =
         [("plain", Token::Plain), ("regulated", Token::Regulated), ("opaque", Token::Opaque)];
     let token = tokens.into_iter().find(|(name, _)| has(name));
-    let genesis = token.map_or(genesis.clone(), |(_, token)| token.replace_in(&genesis));
-    let feed = feed(&mut traffic, &genesis.params, tx_per_s, seconds);
+    let feed = feed(&mut traffic, &testing::params(), tx_per_s, seconds);
+    // Each run has its own genesis, and lets go of it as a node does.
     let chain = |executor, keeps_receipts| {
-        Chain::with(genesis.clone(), ChainOptions { executor, keeps_receipts })
+        let (_, genesis) = testing::genesis(testing::params(), &traffic.addresses);
+        let genesis = token.map_or(genesis.clone(), |(_, token)| token.replace_in(&genesis));
+        Chain::with(genesis, ChainOptions { executor, keeps_receipts })
     };
     let is_builder = !has("follower") && !has("reference");
     println!("builder");
