@@ -242,8 +242,12 @@ fn send_one(twins: &mut Twins) -> bool {
             let payee = wallet(rng.random_range(7..10));
             twins.call(payee, value * U256::from(PRICE) * U256::from(AMPLE_GAS / 2), Vec::new())
         }
+        1 if value == U256::ONE => twins.call(to, value, Vec::new()),
         _ => twins.call(to, value, input),
     };
+    if twins.rng.random_ratio(1, 40) {
+        return twins.send_with_authorization(from, tx);
+    }
     twins.send_varied(from, tx, &[0, 1, 2].map(contract))
 }
 
@@ -279,4 +283,48 @@ fn random_programs_give_the_references_results() {
     println!("{without_evm} of {sent} needed no EVM");
     assert!(without_evm > f64::from(sent) / 5.0);
     assert!(succeeded > sent as usize / 2, "{succeeded} of {sent}");
+}
+
+/// Each is a case for a guard that random programs seldom reach.
+#[test]
+fn odd_programs_give_the_references_results() {
+    let bit = || op(AND, [push(1), op(CALLDATALOAD, [push(4)])]);
+    let call = |to, value| op(CALL, [vec![GAS], to, value, push(0), push(0), push(0), push(0)]);
+    let log = |topic| op(LOG1, [push(0), push(0), topic]);
+    let either = || op(ADD, [push_address(contract(1)), bit()]);
+    let delegation = [&[0xef, 1, 0], &contract(1)[..]].concat();
+    let branches = vec![PC, ADD, PUSH1, 6, ADD, JUMPI, JUMPDEST, JUMPDEST];
+    let cases = [
+        [[push(1), bit(), branches].concat(), vec![STOP]],
+        [log(op(EXTCODESIZE, [either()])), vec![STOP; 2]],
+        [call(push_address(wallet(1)), push(0)), vec![STOP]],
+        [call(either(), push(0)), call(vec![ORIGIN], push(1))],
+        [delegation, log(push(1))],
+    ];
+    for (seed, [first, second]) in (0..).zip(cases) {
+        let mut twins = Twins::new(seed);
+        twins.set(contract(0), U256::from(1_000), &first, Vec::new());
+        twins.set(contract(2), U256::ZERO, &[STOP], Vec::new());
+        for code in [second, log(push(2))] {
+            twins.set(contract(1), U256::from(1_000), &code, Vec::new());
+            assert!((0..300).filter(|_| send_one(&mut twins)).count() > 150);
+        }
+        twins.end_block();
+    }
+}
+
+/// Before there was a base fee, a wallet with no coin could send, and that made its account.
+#[test]
+fn a_free_transaction_from_a_new_wallet_has_the_references_work() {
+    let mut twins = Twins::new(0);
+    twins.amend(|version, params| (*version, params.min_gas_price) = (1, 0));
+    twins.set(contract(0), U256::ZERO, &[STOP], Vec::new());
+    for from in [0, 20, 1, 21, 20].map(wallet) {
+        for (to, from) in [(contract(0), from), (wallet(2), from.create(0))] {
+            let mut tx = twins.call(to, U256::ZERO, vec![0; if to == wallet(2) { 0 } else { 4 }]);
+            (tx.max_fee_per_gas, tx.max_priority_fee_per_gas) = (0, 0);
+            assert!(twins.send(from, tx));
+        }
+    }
+    twins.end_block();
 }

@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
+use alloy_consensus::{SignableTransaction, TxEip1559, TxEip7702, TxEnvelope};
 use alloy_eips::Encodable2718;
 use alloy_eips::eip2930::AccessListItem;
+use alloy_eips::eip7702::Authorization;
 use alloy_primitives::{Address, B256, Bytes, Signature, U256, keccak256};
 use kestrel_executor::{Fast, Tuning, View};
 use kestrel_protocol::log::SignedTx;
@@ -140,7 +141,29 @@ impl Twins {
 
     /// Says whether it succeeded.
     pub fn send(&mut self, from: Address, tx: TxEip1559) -> bool {
-        let tx = self.signed(from, tx);
+        self.send_signed(self.signed(from, tx))
+    }
+
+    /// The authorization is void, but has its price.
+    pub fn send_with_authorization(&mut self, from: Address, tx: TxEip1559) -> bool {
+        let TxEip1559 { chain_id, gas_limit, max_fee_per_gas, value, input, .. } = tx;
+        let authorization = Authorization { chain_id: U256::MAX, address: from, nonce: 0 };
+        let tx = TxEip7702 {
+            chain_id,
+            nonce: self.account(from).nonce,
+            gas_limit,
+            max_fee_per_gas,
+            max_priority_fee_per_gas: max_fee_per_gas,
+            to: *tx.to.to().unwrap(),
+            value,
+            access_list: tx.access_list,
+            authorization_list: vec![authorization.into_signed(Signature::test_signature())],
+            input,
+        };
+        self.send_signed(self.accepted(from, tx.into_signed(Signature::test_signature()).into()))
+    }
+
+    fn send_signed(&mut self, tx: Tx) -> bool {
         let result = run(&mut self.reference, &tx);
         self.block.push((Step::Tx(Arc::new(tx)), format!("{result:?}")));
         result.is_ok_and(|executed| executed.success)
@@ -149,7 +172,10 @@ impl Twins {
     /// No executor checks a signature.
     fn signed(&self, sender: Address, tx: TxEip1559) -> Tx {
         let tx = TxEip1559 { nonce: self.account(sender).nonce, ..tx };
-        let signed = TxEnvelope::from(tx.into_signed(Signature::test_signature()));
+        self.accepted(sender, tx.into_signed(Signature::test_signature()).into())
+    }
+
+    fn accepted(&self, sender: Address, signed: TxEnvelope) -> Tx {
         let (raw, (key, origin)) = (Bytes::from(signed.encoded_2718()), Default::default());
         let signed = SignedTx { hash: keccak256(&raw), sender, key, raw, origin };
         Tx::new(Position(self.block.len() as u64), 0, signed)

@@ -49,8 +49,8 @@ impl Storage {
         Some(self.find(symbols, slot, state)?.present)
     }
 
-    /// Its gas, its refund and the work of writing depend on which of the original, present and new
-    /// values are equal, and which are zero. The store before it has guarded the rest of that.
+    /// Its gas, its refund and the work of writing depend on whether the present and the new value are
+    /// zero, and whether they are the original one. The store before it has guarded that of the present.
     pub fn store(
         &mut self,
         symbols: &mut Symbols,
@@ -62,7 +62,6 @@ impl Storage {
         symbols.guard_equal(cell.original, ZERO)?;
         symbols.guard_equal(new, ZERO)?;
         symbols.guard_equal(new, cell.original)?;
-        symbols.guard_equal(new, cell.present)?;
         cell.present = new;
         Some(())
     }
