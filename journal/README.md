@@ -198,6 +198,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [errors-that-clients-recognise](errors-that-clients-recognise.md) | Keep the codes, and use the words that stock clients match. | |
 | [payout-ids-need-an-underscore](payout-ids-need-an-underscore.md) | A new payout ID needs an underscore, and nothing guesses what spreadsheets do. | |
 | [a-gate-steered-by-delay](a-gate-steered-by-delay.md) | Shed a send for the cost of its hash, when the time to append or to execute would be too long. Light callers pass a full gate. | |
+| [a-backlog-after-an-election](a-backlog-after-an-election.md) | A queue at the gate may also hold what its server has lately fallen short of its usual pace. | |
 | [rejections-in-one-commit](rejections-in-one-commit.md) | The fence pauses only while appends are being voided, and the leader earns its rounds. | |
 | [the-client-keeps-the-bytes](the-client-keeps-the-bytes.md) | Ship transports for viem, ethers and web3.py, since only a client can tell a retry from a second payment or the next poll. | |
 | [holding-calls-for-receipts](holding-calls-for-receipts.md) | Hold a receipt's call at a URL for wallets, and not by default, until the transaction is 25 s old. | |

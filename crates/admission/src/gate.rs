@@ -10,6 +10,7 @@
 mod lane;
 mod rate;
 mod shedding;
+mod shortfall;
 mod window;
 
 use std::{sync::Arc, time::Duration};

@@ -57,7 +57,7 @@ impl Node {
 
     fn room_ahead(&self) -> usize {
         let is_shedding = self.gate.state.lock().shedding.goes_on(Instant::now());
-        self.ahead.borrow().fill(DELAY_AHEAD, is_shedding, Instant::now()).room()
+        self.ahead.borrow_mut().fill(DELAY_AHEAD, is_shedding, Instant::now()).room()
     }
 
     /// The first stage takes at least `distance`.
@@ -171,6 +171,28 @@ async fn nothing_is_shed_for_a_sudden_load_an_election_a_distance_or_a_fault_at_
         let shed = play(30, stages, far_ms, &[(0, 8, &|_| per_s)]).await.shed;
         assert_eq!(shed, [[0.0; 0]], "case {case}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn near_the_highest_rate_nothing_is_shed_when_a_stage_stops_or_crawls_for_two_seconds() {
+    for (length_s, meanwhile) in [(1.0, 0), (2.0, 0), (2.0, 1_250)] {
+        let hit = |at| if (10.0..10.0 + length_s).contains(&at) { meanwhile } else { 12_500 };
+        let cases: [[Plan; 2]; 2] = [[&hit, &|_| 12_500], [&|_| 12_500, &hit]];
+        for (stage, stages) in cases.into_iter().enumerate() {
+            let outcome = play(40, stages, 0, &[(0, 8, &|_| 10_000)]).await;
+            assert_eq!(outcome.shed, [[0.0; 0]], "stage {stage}, for {length_s} s");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overload_that_follows_a_stall_does_not_keep_its_backlog() {
+    let hit = |at| if (10.0..12.0).contains(&at) { 0 } else { 12_500 };
+    let load = |at| if at < 12.0 { 10_000 } else { 30_000 };
+    let mut outcome = play(50, [&|_| 50_000, &hit], 0, &[(0, 8, &load)]).await;
+    assert!(outcome.longest_s() < 3.5, "{} s", outcome.longest_s());
+    outcome.served.retain(|(at, ..)| *at > 30.0);
+    assert!(outcome.longest_s() < 1.2, "{} s", outcome.longest_s());
 }
 
 #[tokio::test(start_paused = true)]

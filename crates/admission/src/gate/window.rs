@@ -9,7 +9,10 @@ use std::{collections::VecDeque, time::Duration};
 
 use tokio::time::Instant;
 
-use super::Rate;
+use super::{
+    Rate,
+    shortfall::{Pressure, Shortfall},
+};
 use crate::usage::faded;
 
 /// Until a queue has stood for this long, its rate shows what was offered and not what it can do.
@@ -30,6 +33,7 @@ pub struct Window {
     marks: VecDeque<Mark>,
     rate: Rate,
     peak: Option<(f64, Instant)>,
+    shortfall: Shortfall,
 }
 
 struct Mark {
@@ -76,7 +80,18 @@ impl Window {
     }
 
     /// A queue that keeps up has no limit, unless `is_shedding` says that this is only because it has one.
-    pub fn fill(&self, delay: Duration, is_shedding: bool, now: Instant) -> Fill {
+    pub fn fill(&mut self, delay: Duration, is_shedding: bool, now: Instant) -> Fill {
+        let Fill { waiting, limit } = self.usual_fill(delay, is_shedding, now);
+        let pressure = match waiting < limit {
+            _ if is_shedding => Pressure::Shedding,
+            true => Pressure::Within,
+            false => Pressure::Over,
+        };
+        let owed = self.shortfall.update(self.served, self.rate.per_s(now), pressure, now);
+        Fill { waiting, limit: limit.saturating_add(owed) }
+    }
+
+    fn usual_fill(&self, delay: Duration, is_shedding: bool, now: Instant) -> Fill {
         let waiting = self.arrived.saturating_sub(self.served) as usize;
         let standing = self.marks.front().filter(|oldest| now - oldest.at >= STANDING);
         let lately_per_s = match standing {
