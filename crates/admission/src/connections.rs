@@ -20,8 +20,10 @@ use crate::{Client, Clients, usage::Usage};
 
 /// A reader that takes less than this is not moving.
 pub(crate) const PROGRESS_BYTES: usize = 16 << 10;
-/// An HTTP/2 connection counts as this many, for the bodies that its window lets in unread.
-pub(crate) const HTTP2_WEIGHT: usize = 8;
+/// An HTTP/2 connection with many streams takes up to this many of its port's places.
+pub(crate) const MOST_PLACES: usize = 8;
+/// What an HTTP/2 stream and its task keep while its reply is unread, besides the reply.
+const UNREAD_STREAM_BYTES: usize = 3 << 10;
 /// A closing port dismisses this many connections at a time, so that their clients do not all arrive
 /// at another node at once. With more than the steps allow for, it dismisses more at a time.
 const DISMISSED_AT_ONCE: usize = 20;
@@ -33,6 +35,8 @@ pub(crate) struct Connection {
     pub closing: CancellationToken,
     /// Its port is closing, and it is this connection's turn to go.
     pub dismissed: CancellationToken,
+    /// For HTTP/2: the streams whose replies are unread must be reset.
+    pub evicted: Notify,
     pub usage: Usage,
     /// Where the usage of each client that calls through it is kept.
     pub clients: Clients,
@@ -97,6 +101,7 @@ impl Connection {
             id: NEXT_ID.fetch_add(1, Relaxed),
             closing: CancellationToken::new(),
             dismissed: CancellationToken::new(),
+            evicted: Notify::new(),
             usage: Usage::default(),
             clients: clients.clone(),
             is_marked: false.into(),
@@ -121,7 +126,26 @@ impl Connection {
 
     pub fn close_as_hoarder(&self) {
         self.has_hoarded.store(true, Relaxed);
-        self.close("unread");
+        if self.is_http2() {
+            self.evicted.notify_waiters();
+        } else {
+            self.close("unread");
+        }
+    }
+
+    /// Returns if it is evicted while some of its room is held by answers that are not yet a reply.
+    pub async fn evicted_in_a_batch(&self) {
+        loop {
+            self.evicted.notified().await;
+            if self.state.lock().unfinished_bytes > 0 {
+                return;
+            }
+        }
+    }
+
+    /// What each reply on it keeps until it is read, besides its own bytes.
+    pub fn reply_overhead_bytes(&self) -> usize {
+        if self.is_http2() { UNREAD_STREAM_BYTES } else { 0 }
     }
 
     pub fn has_hoarded(&self) -> bool {
@@ -184,12 +208,12 @@ impl Connection {
         }
     }
 
-    pub fn is_http2(&self) -> bool {
-        self.is_http2.load(Relaxed)
+    pub fn note_http2(&self) {
+        self.is_http2.store(true, Relaxed);
     }
 
-    fn weight(&self) -> usize {
-        if self.is_http2() { HTTP2_WEIGHT } else { 1 }
+    fn is_http2(&self) -> bool {
+        self.is_http2.load(Relaxed)
     }
 }
 
@@ -226,7 +250,7 @@ impl Drop for Working {
 #[derive(Default)]
 pub(crate) struct Connections {
     open: Mutex<HashMap<u64, Arc<Connection>>>,
-    weight: AtomicUsize,
+    count: AtomicUsize,
     closed: Notify,
     ranking: Mutex<Ranking>,
 }
@@ -236,23 +260,32 @@ pub(crate) struct Place(Arc<Connections>, Arc<Connection>);
 
 impl Connections {
     pub fn add(self: &Arc<Self>, connection: Arc<Connection>) -> Place {
-        self.weight.fetch_add(1, Relaxed);
+        self.count.fetch_add(1, Relaxed);
         self.open.lock().insert(connection.id, connection.clone());
         Place(self.clone(), connection)
     }
 
-    pub fn count_as_http2(&self, connection: &Connection, limit: usize) {
-        let open = self.open.lock();
-        if open.contains_key(&connection.id) && !connection.is_http2.swap(true, Relaxed) {
-            self.weight.fetch_add(HTTP2_WEIGHT - 1, Relaxed);
-        }
-        drop(open);
-        self.shed(limit, connection);
+    /// Takes one more place for `owner`, as a new connection of its client would. The future keeps
+    /// the place, and returns if that is taken away.
+    pub fn add_extra(
+        self: &Arc<Self>,
+        owner: &Connection,
+        limit: usize,
+    ) -> Option<impl Future<Output = ()> + use<>> {
+        let State { client, is_known, .. } = *owner.state.lock();
+        let extra = Arc::new(Connection::new(&owner.clients, client, is_known));
+        let place = self.add(extra.clone());
+        self.shed(limit, &extra);
+        let kept = (!extra.closing.is_cancelled()).then(|| (place, extra.work()))?;
+        Some(async move {
+            let _kept = kept;
+            extra.closing.cancelled().await;
+        })
     }
 
     /// Returns once the connections that [`Self::shed`] has closed are gone, or enough others are.
     pub async fn until_within(&self, limit: usize) {
-        while self.weight.load(Relaxed) > with_overdraft(limit) {
+        while self.count.load(Relaxed) > with_overdraft(limit) {
             self.closed.notified().await;
         }
     }
@@ -264,16 +297,16 @@ impl Connections {
             some.iter().for_each(|connection| connection.dismissed.cancel());
             tokio::time::sleep(DISMISSAL_STEP).await;
         }
-        while self.weight.load(Relaxed) > 0 {
+        while self.count.load(Relaxed) > 0 {
             self.closed.notified().await;
         }
     }
 
     /// Makes room for `newest`, or closes it.
     pub fn shed(&self, limit: usize, newest: &Connection) {
-        if self.weight.load(Relaxed) > limit {
+        if self.count.load(Relaxed) > limit {
             let open = self.open.lock();
-            self.ranking.lock().shed(&open, (self.weight.load(Relaxed), limit), newest);
+            self.ranking.lock().shed(&open, limit, newest);
         }
     }
 }
@@ -292,7 +325,7 @@ impl Drop for Place {
         let Self(all, connection) = self;
         let mut open = all.open.lock();
         open.remove(&connection.id);
-        all.weight.fetch_sub(connection.weight(), Relaxed);
+        all.count.fetch_sub(1, Relaxed);
         all.closed.notify_one();
     }
 }

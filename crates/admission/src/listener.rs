@@ -1,30 +1,25 @@
 //! The HTTP listener behind a public JSON-RPC endpoint or the ops endpoints.
 
 mod door;
+mod http2;
 mod plain;
 mod streams;
 
 use std::{
-    convert::Infallible, future::ready, io::Cursor, net::IpAddr, ops::RangeInclusive, pin::pin,
-    sync::Arc, time::Duration,
+    convert::Infallible, io::Cursor, net::IpAddr, ops::RangeInclusive, pin::pin, sync::Arc,
+    time::Duration,
 };
 
-use axum::{
-    body::Body,
-    response::{IntoResponse, Response},
-};
+use axum::{body::Body, response::Response};
 use futures::FutureExt;
-use http::{HeaderValue, Request, StatusCode, Version, header::CONNECTION};
-use hyper::{body::Incoming, service::service_fn};
-use hyper_util::{
-    rt::{TokioExecutor, TokioIo},
-    server::conn::auto,
-};
+use http::{HeaderValue, Request, StatusCode, header::CONNECTION};
+use hyper::{body::Incoming, server::conn::http1, service::service_fn};
+use hyper_util::rt::TokioIo;
 use kestrel_faults::{Injector, Remote};
 use kestrel_net::{listen, threads};
 use rlimit::Resource;
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, join},
     net::{TcpListener, TcpStream},
     runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -36,11 +31,11 @@ use tokio_util::{
 
 use self::{
     door::{Door, Kind},
-    streams::{MOST_STREAMS, Streams},
+    streams::Streams,
 };
 use crate::{
-    Busy, Caller, Client, Settings, Site,
-    connections::{CloseAll, Connection, Connections, HTTP2_WEIGHT, count_closed},
+    Caller, Client, Settings, Site,
+    connections::{CloseAll, Connection, Connections, count_closed},
     jsonrpc::count_pages,
     settings::seconds,
 };
@@ -209,21 +204,22 @@ impl Port {
             return Ok(());
         };
         let (reading, writing) = tokio::io::split(stream);
-        let stream = tokio::io::join(Cursor::new(unread).chain(reading), writing);
-        Box::pin(self.speak_any(stream, peer, connection)).await
-    }
-
-    /// Returns once the port is closing, and the connection can go.
-    async fn dismissed(&self, connection: &Connection) {
-        self.closing.cancelled().await;
-        // HTTP/2 tells its client which requests it has not taken, so it need not linger.
-        if !connection.is_http2() {
-            Box::pin(tokio::time::sleep(LINGER)).await;
-            Box::pin(connection.idled(LINGER, LINGER)).await;
+        let is_http2 = unread.starts_with(http2::PREFACE);
+        let reading = Cursor::new(unread).chain(reading);
+        match is_http2 {
+            true => Ok(Box::pin(self.speak_http2((reading, writing), peer, connection)).await?),
+            false => Box::pin(self.speak_http1(join(reading, writing), peer, connection)).await,
         }
     }
 
-    async fn speak_any(
+    /// Returns once the port is closing, and an HTTP/1 connection can go.
+    async fn dismissed(&self, connection: &Connection) {
+        self.closing.cancelled().await;
+        Box::pin(tokio::time::sleep(LINGER)).await;
+        Box::pin(connection.idled(LINGER, LINGER)).await;
+    }
+
+    async fn speak_http1(
         self: &Arc<Self>,
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
         peer: IpAddr,
@@ -234,18 +230,16 @@ impl Port {
         let service = service_fn(move |request: Request<Incoming>| {
             port.respond(request.map(Body::new), peer, &connection).map(Ok::<_, Infallible>)
         });
-        let mut http = auto::Builder::new(TokioExecutor::new());
+        let mut http = http1::Builder::new();
         // Without `writev`, hyper would copy a reply out of the bytes that its permit is tied to.
-        http.http1().max_buf_size(BUFFER_BYTES).writev(true);
-        let window = (HTTP2_WEIGHT * BUFFER_BYTES) as u32;
-        http.http2().initial_connection_window_size(window).initial_stream_window_size(window / 4);
-        http.http2().max_header_list_size(BUFFER_BYTES as u32).max_concurrent_streams(MOST_STREAMS);
-        let mut serving = pin!(http.serve_connection_with_upgrades(TokioIo::new(stream), service));
+        http.max_buf_size(BUFFER_BYTES).writev(true);
+        let mut serving =
+            pin!(http.serve_connection(TokioIo::new(stream), service).with_upgrades());
         tokio::select! {
-            ended = &mut serving => return ended,
+            ended = &mut serving => return Ok(ended?),
             () = dismissed => serving.as_mut().graceful_shutdown(),
         }
-        serving.await
+        Ok(serving.await?)
     }
 
     fn respond(
@@ -255,25 +249,10 @@ impl Port {
         connection: &Arc<Connection>,
     ) -> impl Future<Output = Response> + use<> {
         connection.heard();
-        if request.version() == Version::HTTP_2 && !connection.is_http2() {
-            self.connections.count_as_http2(connection, self.limit().max(HTTP2_WEIGHT));
-        }
         let client = Client::behind(peer, request.headers(), &self.settings);
         let caller = Caller::new(client, connection.clone());
         let port = self.clone();
-        let (head, body) = request.into_parts();
-        let body = match head.version {
-            Version::HTTP_2 => self.streams.count(&caller, body),
-            _ => Ok(body),
-        };
-        let responding = match body {
-            Ok(body) => {
-                self.site.clone().respond(caller, Request::from_parts(head, body)).left_future()
-            }
-            // It has no text, which its client could leave unread.
-            Err(Busy) => ready(StatusCode::TOO_MANY_REQUESTS.into_response()).right_future(),
-        };
-        responding.map(move |mut response| {
+        self.site.clone().respond(caller, request).map(move |mut response| {
             if port.closing.is_cancelled() && response.status() != StatusCode::SWITCHING_PROTOCOLS {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }

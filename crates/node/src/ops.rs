@@ -2,7 +2,12 @@
 
 use std::{sync::LazyLock, time::Duration};
 
-use axum::{Json, Router, extract::State, http::StatusCode, routing::get};
+use axum::{
+    Json, Router,
+    extract::State,
+    http::{StatusCode, Uri},
+    routing::get,
+};
 use kestrel_net::Net;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 
@@ -37,7 +42,8 @@ static METRICS: LazyLock<PrometheusHandle> = LazyLock::new(|| {
 pub(crate) fn probes(health: &Health) -> Router {
     LazyLock::force(&METRICS);
     Router::new()
-        .route("/ready", get(ready))
+        // HAProxy checks with OPTIONS, unless it is told otherwise.
+        .route("/ready", get(ready).options(ready))
         .route("/metrics", get(render))
         .with_state(health.clone())
 }
@@ -66,12 +72,17 @@ pub(crate) async fn report_peers(net: Net, health: Health) {
     }
 }
 
-async fn ready(State(health): State<Health>) -> (StatusCode, &'static str) {
+async fn ready(State(health): State<Health>, uri: Uri) -> (StatusCode, &'static str) {
     health.drain().note_probe();
+    // Only by a 404 can HAProxy tell a node that should finish its calls from one that is frozen.
+    let unready = match uri.query() {
+        Some("unready=404") => StatusCode::NOT_FOUND,
+        _ => StatusCode::SERVICE_UNAVAILABLE,
+    };
     match health.is_in_service() {
         true => (StatusCode::OK, "ready\n"),
-        false if health.drain().has_begun() => (StatusCode::SERVICE_UNAVAILABLE, "draining\n"),
-        false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+        false if health.drain().has_begun() => (unready, "draining\n"),
+        false => (unready, "not ready\n"),
     }
 }
 

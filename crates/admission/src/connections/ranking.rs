@@ -9,7 +9,7 @@ use std::{
 
 use tokio::time::Instant;
 
-use super::{Connection, HTTP2_WEIGHT, State};
+use super::{Connection, MOST_PLACES, State};
 use crate::Client;
 
 /// A connection this young has had no time to show a token.
@@ -22,7 +22,7 @@ const RANKING_LASTS: Duration = Duration::from_micros(10);
 /// A full port closes up to this fraction at once, so that it seldom has to rank them all.
 const SHED_SHARE: usize = 32;
 /// No newcomer takes a connection in use from a client that has only this many, as a browser may.
-const FEW: usize = HTTP2_WEIGHT;
+const FEW: usize = MOST_PLACES;
 /// Nor from one that has shown a token and has only this fraction, so that strangers cannot harm a bank.
 const TOKENS_SHARE: usize = 64;
 
@@ -58,10 +58,10 @@ struct Rank {
 pub struct Ranking {
     lasts_until: Option<Instant>,
     /// Each client's connections, and the most that one may have without being greedy.
-    weights: HashMap<Client, usize>,
-    fair_weight: usize,
+    counts: HashMap<Client, usize>,
+    fair_count: usize,
     /// What a client with a token keeps even while it is idle.
-    tokens_weight: usize,
+    tokens_count: usize,
     ranks: BinaryHeap<Reverse<Rank>>,
     /// Those that a newcomer may take, last first: how many its client has until it goes, and its ID.
     surplus: Vec<(usize, u64)>,
@@ -74,17 +74,17 @@ pub fn with_overdraft(limit: usize) -> usize {
 }
 
 impl Ranking {
-    pub fn shed(&mut self, open: &Open, (mut weight, limit): (usize, usize), newest: &Connection) {
+    pub fn shed(&mut self, open: &Open, limit: usize, newest: &Connection) {
         let now = Instant::now();
         if self.lasts_until.is_none_or(|until| until <= now) {
             *self = Self::of(open, limit, newest.id);
         } else {
-            *self.weights.entry(newest.state.lock().client).or_default() += 1;
+            *self.counts.entry(newest.state.lock().client).or_default() += 1;
         }
         self.ranks.push(Reverse(self.rank(newest, true, now)));
         self.leaving.retain(|id| open.contains_key(id));
-        weight -= self.leaving.iter().map(|id| open[id].weight()).sum::<usize>();
-        if weight <= limit {
+        let mut count = open.len() - self.leaving.len();
+        if count <= limit {
             return;
         }
         while let Some(Reverse(noted)) = self.ranks.pop() {
@@ -102,16 +102,16 @@ impl Ranking {
             };
             if rank > noted {
                 self.ranks.push(Reverse(rank));
-            } else if weight <= allowed {
+            } else if count <= allowed {
                 return self.ranks.push(Reverse(rank));
             } else if (Standing::NewAmongMany..Standing::InUse).contains(&rank.standing)
                 && let Some(other) = self.giving_way(open, connection)
             {
-                weight -= other.weight();
+                count -= 1;
                 self.close(other);
                 self.ranks.push(Reverse(rank));
             } else {
-                weight -= connection.weight();
+                count -= 1;
                 self.close(connection);
             }
         }
@@ -119,8 +119,8 @@ impl Ranking {
 
     /// The quietest connection of the client that has most, if that is over twice what `new`'s has.
     fn giving_way<'a>(&mut self, open: &'a Open, new: &Connection) -> Option<&'a Connection> {
-        let own = self.weights.get(&new.state.lock().client).copied().unwrap_or_default();
-        std::iter::from_fn(|| self.surplus.pop_if(|(held, _)| *held > 2 * own.max(new.weight())))
+        let own = self.counts.get(&new.state.lock().client).copied().unwrap_or_default();
+        std::iter::from_fn(|| self.surplus.pop_if(|(held, _)| *held > 2 * own.max(1)))
             .find_map(|(_, id)| open.get(&id).filter(|it| !it.closing.is_cancelled()))
             .map(Arc::as_ref)
     }
@@ -131,17 +131,17 @@ impl Ranking {
         let now = Instant::now();
         let mut ranking = Self {
             lasts_until: Some(now + RANKING_LASTS * open.len() as u32),
-            fair_weight: limit / 4,
-            tokens_weight: limit.div_ceil(TOKENS_SHARE),
+            fair_count: limit / 4,
+            tokens_count: limit.div_ceil(TOKENS_SHARE),
             leaving: leaving.iter().map(|connection| connection.id).collect(),
             ..Self::default()
         };
         staying.sort_by_cached_key(|connection| Reverse(connection.state.lock().active_at));
         for connection in &staying {
             let state = *connection.state.lock();
-            let held = ranking.weights.entry(state.client).or_default();
-            *held += connection.weight();
-            if !state.is_proxy() && *held > state.assured(limit).min(ranking.fair_weight) {
+            let held = ranking.counts.entry(state.client).or_default();
+            *held += 1;
+            if !state.is_proxy() && *held > state.assured(limit).min(ranking.fair_count) {
                 ranking.surplus.push((*held, connection.id));
             }
         }
@@ -154,13 +154,13 @@ impl Ranking {
 
     fn rank(&self, connection: &Connection, is_newest: bool, now: Instant) -> Rank {
         let state = *connection.state.lock();
-        let held = self.weights.get(&state.client).filter(|_| !state.is_proxy());
+        let held = self.counts.get(&state.client).filter(|_| !state.is_proxy());
         let has_over = |most| held.is_some_and(|it| *it > most);
         let is_new = is_newest || now - connection.opened_at < NEW;
-        let standing = match state.standing(has_over(self.fair_weight), is_new, now) {
+        let standing = match state.standing(has_over(self.fair_count), is_new, now) {
             Standing::New if has_over(FEW) => Standing::NewAmongMany,
             // Its token could not help it back in, since a new connection is closed unread.
-            Standing::KnownUnused if !state.is_proxy() && !has_over(self.tokens_weight) => {
+            Standing::KnownUnused if !state.is_proxy() && !has_over(self.tokens_count) => {
                 Standing::InUse
             }
             standing => standing,
@@ -169,8 +169,8 @@ impl Ranking {
     }
 
     fn close(&mut self, connection: &Connection) {
-        let of_client = self.weights.entry(connection.state.lock().client).or_default();
-        *of_client = of_client.saturating_sub(connection.weight());
+        let of_client = self.counts.entry(connection.state.lock().client).or_default();
+        *of_client = of_client.saturating_sub(1);
         self.leaving.push(connection.id);
         connection.close("too_many");
     }

@@ -125,7 +125,8 @@ impl Server {
     }
 
     fn reply(&self, caller: &Caller, mut text: Text, mut made: Made) -> Reply {
-        let uncounted = text.bytes().saturating_sub(made.counted_bytes);
+        let uncounted = text.bytes().saturating_sub(made.counted_bytes)
+            + caller.connection.reply_overhead_bytes();
         made.permits.extend(self.replies.take_from_hoarders(caller, uncounted, true));
         let shared = std::mem::take(&mut text.shared);
         Reply {

@@ -4,6 +4,7 @@ mod batches;
 mod hoarding;
 mod plain;
 mod protocol;
+mod proxies;
 mod streams;
 
 use std::{sync::Arc, time::Duration};

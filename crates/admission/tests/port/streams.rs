@@ -11,9 +11,9 @@ use tokio::{io::AsyncReadExt, sync::Semaphore, time::timeout};
 use crate::{Port, TIMEOUT, call, methods, text};
 
 /// What one connection may open.
-const STREAMS: usize = 200;
+pub const STREAMS: usize = 200;
 
-fn post(client: &str, body: Body) -> Request<Body> {
+pub fn post(client: &str, body: Body) -> Request<Body> {
     let request = Request::post("http://test/").header("content-type", "application/json");
     request.header("x-forwarded-for", client).body(body).unwrap()
 }
