@@ -266,6 +266,8 @@ The last column names the later entry that overturned a decision. Where only a p
 | [two-real-builds](two-real-builds.md) | CI upgrades to a second build that a script makes from this source, and compares the formats with a record of the last release. Every message travels as a struct. | |
 | [sites-in-the-bench](sites-in-the-bench.md) | The bench plays sites and their faults, and measures what a lost one costs. | |
 | [a-bench-that-flattered](a-bench-that-flattered.md) | The bench follows viem call for call, and slows a builder from outside. It has the baselines of release 0.5.0 under an overload and with a site lost. | |
+| [one-record-of-who-is-heavy](one-record-of-who-is-heavy.md) | Each client and connection has one record, with a score for each of four resources. The budgets stay apart. | |
+| [no-send-behind-a-shed-nonce](no-send-behind-a-shed-nonce.md) | While callers like it are being shed, a send behind a missing nonce is shed too. | |
 | [excuses-that-excused-too-much](excuses-that-excused-too-much.md) | The independent check excuses a changed answer only by a loss that Harrowgate has published, and that had a cause. | |
 | [independent-check-of-release-0-4](independent-check-of-release-0-4.md) | A model that wrote none of the release listed its promises, and checked records of clients against them. | |
 | [checking-release-0-4](checking-release-0-4.md) | The release's other checks, and the tests that still failed by chance. | |

@@ -205,6 +205,14 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn calls_whose_clients_have_hung_up_take_no_place() {
+        let (turnstile, caller) = (Turnstile::new("test", WAIT), Caller::default());
+        drop(crowd(&turnstile, &caller, 10_000));
+        assert_eq!(turnstile.pass(&caller).await, Ok(()));
+        assert!(turnstile.0.line.lock().passed.per_s(Instant::now()) < 100.0);
+    }
+
+    #[tokio::test]
     async fn a_light_caller_passes_before_those_of_a_heavy_one_that_came_first() {
         let turnstile = Turnstile::new("test", WAIT);
         let [heavy, light] = [1, 2].map(Caller::of_token);
