@@ -62,6 +62,11 @@ impl Caller {
         (CLIENT_WEIGHT * client + connection) / (CLIENT_WEIGHT + 1.0)
     }
 
+    /// The same in whole doublings. The turnstile serves the lowest first.
+    pub fn rank(&self) -> u8 {
+        (self.rank_in_writes(Instant::now()) * DOUBLINGS) as u8
+    }
+
     /// A new connection of a client. All that a thread makes share one table of clients.
     #[cfg(test)]
     pub(crate) fn of_token(token: u8) -> Self {

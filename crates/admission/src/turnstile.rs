@@ -18,7 +18,7 @@ use std::{
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::oneshot, task::spawn_blocking, time::Instant};
 
-use crate::{Busy, Caller, SHEDDING_LASTS, caller::DOUBLINGS, gate::Rate, usage::is_within};
+use crate::{Busy, Caller, SHEDDING_LASTS, gate::Rate, usage::is_within};
 
 const PLACES_PER_THREAD: usize = 32;
 /// The places come free in this many groups, so that each call need not send a task round.
@@ -59,6 +59,11 @@ impl Turnstile {
         Self(Arc::new(Shared { group, longest_wait, refusals, line: Mutex::default() }))
     }
 
+    /// Whether a call has lately been turned away.
+    pub fn is_shedding(&self) -> bool {
+        is_within(self.0.line.lock().refused_at, SHEDDING_LASTS)
+    }
+
     pub async fn pass(&self, caller: &Caller) -> Result<(), Busy> {
         let passed = match self.0.arrive(caller) {
             Ok(Some(admitted)) => admitted.await.or(Err(Busy)),
@@ -78,7 +83,7 @@ impl Shared {
             self.take_place(line, now);
             return Ok(None);
         }
-        let rank = (caller.rank_in_writes(now) * DOUBLINGS) as u8;
+        let rank = caller.rank();
         if self.is_full(line, now) {
             line.refused_at = Some(now);
             line.waiting.last_key_value().filter(|(last, _)| **last > rank).ok_or(Busy)?;

@@ -11,13 +11,13 @@ use axum::{
 };
 use futures::FutureExt;
 use kestrel_admission::{
-    Budget, Request, Responding, Site, Turnstile,
+    Budget, Request, Responding, Site,
     jsonrpc::{Answer, Encoded, Methods, Params, Service},
 };
 use kestrel_node::{Node, data_dir::DataIdentity};
 use kestrel_rpc_types::{
     answers::{answer, answer_hex_calls},
-    backend::{Answers, Backend},
+    backend::Backend,
     error::Error,
     limits,
     methods::{POLL, STATUS, SUBSCRIPTIONS},
@@ -26,6 +26,7 @@ use serde_json::Map;
 use tower_http::cors::CorsLayer;
 
 use crate::{
+    beginning::add_beginnings,
     hold::{Holds, RECEIPT, TRANSACTION, add_sync_send, add_wallet_url},
     page,
     remote::Remote,
@@ -38,9 +39,6 @@ const CHECK_HEAD: &str = "kestrel_checkHead";
 const RECOVERED: &str =
     "cannot tell: this batch may have answers from before a recovery; ask again";
 const BLOCK_NUMBER: &str = "eth_blockNumber";
-/// It is not `busy`, which viem repeats so often that refusing a payment would cost more than making it.
-const CROWDED: &str =
-    "overloaded: too many payments are beginning at this node; ask another, or later";
 
 /// Runs a front node until it fails.
 pub async fn run(node: Node) -> anyhow::Result<()> {
@@ -125,27 +123,6 @@ fn add_constants(table: &mut Methods, chain_id: u64) {
     }
 }
 
-/// The calls with which stock wallets begin a payment. In an overload they give way to all others.
-fn add_beginnings(table: &mut Methods, backend: &Arc<dyn Backend>) {
-    let turnstile = Arc::new(Turnstile::new("new_payments", limits::BEGINNING_TIME));
-    for name in ["eth_fillTransaction", "eth_getTransactionCount", "eth_estimateGas"] {
-        let (backend, turnstile) = (backend.clone(), turnstile.clone());
-        table.add(name, move |request, call| {
-            let (backend, turnstile) = (backend.clone(), turnstile.clone());
-            begin(turnstile, request, move |request| backend.read(request, name, vec![call]))
-        });
-    }
-}
-
-async fn begin(
-    turnstile: Arc<Turnstile>,
-    request: Request,
-    read: impl FnOnce(&Request) -> Answers,
-) -> Answer<Encoded> {
-    turnstile.pass(&request).await.map_err(|_| Error::Unavailable(CROWDED.into()))?;
-    read(&request).await.remove(0)
-}
-
 /// Any method that is not named here goes to the backend too, so a new one needs no new front.
 fn add_reads(table: &mut Methods, backend: &Arc<dyn Backend>, waking: Waking) {
     let reader = backend.clone();
@@ -211,20 +188,5 @@ async fn block_number(
             admission.senders_head.for_read(&request, arrived).await.ok_or(error)?,
         ))),
         number => number,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn only_some_of_a_crowd_begin_their_payments_at_once_at_the_plain_url_too() {
-        let turnstile = Arc::new(Turnstile::new("test", limits::BEGINNING_TIME));
-        let request = Request::default();
-        let read = |_: &Request| std::future::ready(vec![answer(Ok(0))]).boxed();
-        let begun = (0..1_000)
-            .filter_map(|_| begin(turnstile.clone(), request.clone(), read).now_or_never());
-        assert_eq!((request.patient_path, begun.count()), (None, 32));
     }
 }

@@ -3,6 +3,7 @@
 //! A front node trusts rpc nodes for whatever depends on the chain: see `remote.rs`. It stores nothing
 //! but the chain's generation.
 
+mod beginning;
 mod front;
 mod hold;
 mod page;

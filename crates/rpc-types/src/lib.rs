@@ -13,6 +13,7 @@ pub mod mark;
 pub mod methods;
 pub mod params;
 pub mod peers;
+pub mod prices;
 pub mod rejection;
 pub mod search;
 pub mod status;

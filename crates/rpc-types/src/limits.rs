@@ -41,7 +41,7 @@ pub const CALLS: Shape = Shape {
     longest_wait: READ_QUEUE_TIME,
 };
 /// How long a call with which a wallet begins a payment waits for the request threads.
-pub const BEGINNING_TIME: Duration = Duration::from_secs(1);
+pub const BEGINNING_TIME: Duration = Duration::from_millis(800);
 /// Sends from their arrival until they are in the log. No read takes any of it.
 pub const SENDS: GateShape = GateShape {
     delay: Duration::from_millis(200),

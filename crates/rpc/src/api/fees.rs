@@ -1,8 +1,4 @@
-//! Gas prices. The base fee never moves, and every transaction pays at least one flat minimum.
-//!
-//! A refused hash can never run, so a payment that is signed again needs another price. The
-//! suggestions therefore move by a wei each millisecond. Every suggested tip lies below every
-//! suggested price, so a wallet may take the two from different nodes at different times.
+//! The methods about gas [prices](kestrel_rpc_types::prices).
 
 use std::sync::Arc;
 
@@ -13,17 +9,17 @@ use kestrel_protocol::genesis::BASE_FEE;
 use kestrel_rpc_types::{
     error::{Error, Result},
     limits::{FEE_HISTORY_BLOCKS, FEE_HISTORY_PERCENTILES},
+    prices::{suggested_price, suggested_tip},
 };
 use kestrel_view::read::blocks::{Blocks, number_of};
 
 use super::{Api, Args, Json, Methods, Need, Params};
 
-/// The suggestions cycle through this many values, which takes longer than a refusal does.
-const PRICE_STEPS: u64 = 1 << 16;
-
 pub fn register(methods: &mut Methods) {
-    methods.add_plain("eth_gasPrice", |api| U128::from(suggested_price(&api.blocks)));
-    methods.add_plain("eth_maxPriorityFeePerGas", |api| U128::from(suggested_tip(&api.blocks)));
+    methods.add_plain("eth_gasPrice", |api| U128::from(suggested_price(&api.blocks.params())));
+    methods.add_plain("eth_maxPriorityFeePerGas", |api| {
+        U128::from(suggested_tip(&api.blocks.params()))
+    });
     methods.add_plain("eth_baseFee", |_| U64::from(BASE_FEE));
     methods.add_plain("eth_blobBaseFee", |_| U64::ONE);
     methods.add("eth_feeHistory", |_| Need::NewestKnown, fee_history);
@@ -31,14 +27,6 @@ pub fn register(methods: &mut Methods) {
 
 fn minimum(blocks: &Blocks) -> u128 {
     blocks.params().min_gas_price.into()
-}
-
-pub fn suggested_tip(blocks: &Blocks) -> u128 {
-    minimum(blocks) + u128::from(kestrel_net::unix_ms() % PRICE_STEPS)
-}
-
-pub fn suggested_price(blocks: &Blocks) -> u128 {
-    suggested_tip(blocks) + u128::from(PRICE_STEPS + BASE_FEE)
 }
 
 async fn fee_history(api: Arc<Api>, params: Params) -> Result<Json> {
@@ -74,7 +62,7 @@ async fn fee_history(api: Arc<Api>, params: Params) -> Result<Json> {
             }
         };
         // cast and Hardhat take their tip from the rewards up to `latest`.
-        let reward = if is_by_number { minimum(blocks) } else { suggested_tip(blocks) };
+        let reward = if is_by_number { minimum(blocks) } else { suggested_tip(&blocks.params()) };
         Ok(FeeHistory {
             oldest_block: oldest,
             base_fee_per_gas: (oldest..=newest + 1).map(base_fee).collect::<Result<_>>()?,

@@ -9,8 +9,10 @@ use alloy_consensus::{SignableTransaction, TxEnvelope, TxType, TypedTransaction}
 use alloy_eips::{BlockId, Encodable2718};
 use alloy_primitives::{Address, Bytes, Signature, U8, U128, U256};
 use kestrel_chain::CallRequest;
-use kestrel_protocol::genesis::BASE_FEE;
-use kestrel_rpc_types::error::{Error, Result};
+use kestrel_rpc_types::{
+    error::{Error, Result},
+    prices::{cap_for, suggested_price, suggested_tip},
+};
 use kestrel_view::read::blocks::Blocks;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -18,7 +20,6 @@ use serde_json::Value;
 use super::{
     Api, Args, Methods, Params,
     call_request::{self, Unsigned},
-    fees::{suggested_price, suggested_tip},
 };
 
 pub fn register(methods: &mut Methods) {
@@ -131,10 +132,11 @@ impl Named {
             [self.gas_price, self.max_fee_per_gas, self.max_priority_fee_per_gas]
                 .map(|it| it.map(|it| it.to::<u128>()));
         if matches!(kind, TxType::Legacy | TxType::Eip2930) {
-            let price = price.unwrap_or_else(|| suggested_price(blocks));
+            let price = price.unwrap_or_else(|| suggested_price(&blocks.params()));
             return (price, price);
         }
-        let tip = tip.unwrap_or_else(|| suggested_tip(blocks).min(cap.unwrap_or(u128::MAX)));
-        (cap.unwrap_or(tip.saturating_add(BASE_FEE.into())), tip)
+        let tip =
+            tip.unwrap_or_else(|| suggested_tip(&blocks.params()).min(cap.unwrap_or(u128::MAX)));
+        (cap.unwrap_or(cap_for(tip)), tip)
     }
 }

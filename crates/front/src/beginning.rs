@@ -1,0 +1,246 @@
+//! The calls with which stock wallets begin a payment. In an overload they give way to all others.
+//!
+//! Turning a wallet away must cost far less than serving it, counting all that its library does next.
+//! After a fill has failed, viem asks for the nonce, the latest block and the tip. Given the prices, it
+//! asks only for the nonce, so at the URL for wallets that is what a fill gets. A payment is also judged
+//! only once: its next call fares as its first did.
+
+use std::{sync::Arc, time::Duration};
+
+use alloy_primitives::Address;
+use kestrel_admission::{
+    Client, Recent, Request, Turnstile,
+    jsonrpc::{Answer, Encoded, Methods, Params},
+};
+use kestrel_rpc_types::{
+    backend::Backend,
+    error::Error,
+    limits::BEGINNING_TIME,
+    params::Args,
+    prices::{cap_for, suggested_tip},
+};
+use parking_lot::Mutex;
+use serde::{Deserialize, de::IgnoredAny};
+use serde_json::value::RawValue;
+use tokio::time::Instant;
+
+const FILL: &str = "eth_fillTransaction";
+const NONCE: &str = "eth_getTransactionCount";
+const ESTIMATE: &str = "eth_estimateGas";
+/// It is not `busy`, which viem repeats so often that refusing a payment would cost more than making it.
+const CROWDED: &str =
+    "overloaded: too many payments are beginning at this node; ask another, or later";
+/// A payment's next call comes within this of the decision on its first.
+const NEXT_CALL_TIME: Duration = Duration::from_secs(2);
+/// Longer parameters are not parsed here, so that a refusal stays cheap.
+const PARSED_BYTES: usize = 4 << 10;
+
+pub fn add_beginnings(table: &mut Methods, backend: &Arc<dyn Backend>) {
+    let newcomers = Arc::new(Newcomers::new(BEGINNING_TIME));
+    for method in [FILL, NONCE, ESTIMATE] {
+        let (backend, newcomers) = (backend.clone(), newcomers.clone());
+        table.add(method, move |request, call| {
+            let (backend, newcomers) = (backend.clone(), newcomers.clone());
+            async move {
+                match newcomers.let_in(&request, method, &call).await {
+                    Ok(()) => backend.read(&request, method, vec![call]).await.remove(0),
+                    Err(Refusal::WithPrices) => prices_alone(&backend.params()),
+                    Err(Refusal::Outright) => Err(Error::Unavailable(CROWDED.into()).into()),
+                }
+            }
+        });
+    }
+}
+
+struct Newcomers {
+    turnstile: Turnstile,
+    /// While the turnstile is shedding, what each sender's next call is to get.
+    decided: Mutex<Recent<(Client, Address), Option<(Decision, Instant)>>>,
+}
+
+#[derive(Clone, Copy)]
+enum Decision {
+    /// A call of this method has passed, so one of the other may.
+    Passed(&'static str),
+    /// A fill was refused. It binds no lighter caller, or one user of an address could keep another out.
+    Refused { rank: u8 },
+}
+
+#[derive(Debug, PartialEq)]
+enum Refusal {
+    Outright,
+    WithPrices,
+}
+
+/// What matters here of a call's first parameter.
+#[derive(Default, Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Payment {
+    from: Address,
+    r#type: Option<IgnoredAny>,
+    gas_price: Option<IgnoredAny>,
+    max_fee_per_gas: Option<IgnoredAny>,
+    max_priority_fee_per_gas: Option<IgnoredAny>,
+    authorization_list: Option<IgnoredAny>,
+}
+
+impl Newcomers {
+    fn new(longest_wait: Duration) -> Self {
+        Self { turnstile: Turnstile::new("new_payments", longest_wait), decided: Mutex::default() }
+    }
+
+    async fn let_in(
+        &self,
+        request: &Request,
+        method: &'static str,
+        call: &Params,
+    ) -> Result<(), Refusal> {
+        if method != FILL
+            && self.turnstile.is_shedding()
+            && let Some(Payment { from, .. }) = Payment::of(method, call)
+        {
+            match self.replace(request, from, None) {
+                Some(Decision::Passed(first)) if first != method => return Ok(()),
+                Some(Decision::Refused { rank }) if rank <= request.rank() + 1 => {
+                    return Err(Refusal::Outright);
+                }
+                _ => {}
+            }
+        }
+        let has_passed = self.turnstile.pass(request).await.is_ok();
+        if !has_passed {
+            let payment = Payment::of(method, call).filter(|_| method == FILL);
+            let payment = payment.ok_or(Refusal::Outright)?;
+            self.replace(request, payment.from, Some(Decision::Refused { rank: request.rank() }));
+            let takes_prices = request.patient_path.is_some() && payment.leaves_prices_open();
+            return Err(if takes_prices { Refusal::WithPrices } else { Refusal::Outright });
+        }
+        if method != FILL
+            && self.turnstile.is_shedding()
+            && let Some(Payment { from, .. }) = Payment::of(method, call)
+        {
+            self.replace(request, from, Some(Decision::Passed(method)));
+        }
+        Ok(())
+    }
+
+    /// Gives the decision that stood.
+    fn replace(&self, request: &Request, from: Address, new: Option<Decision>) -> Option<Decision> {
+        let (mut decided, key, now) = (self.decided.lock(), (request.client, from), Instant::now());
+        let old = decided.get(&key).flatten();
+        if old.is_some() || new.is_some() {
+            decided.insert(key, new.map(|decision| (decision, now)));
+        }
+        old.filter(|(_, at)| now - *at < NEXT_CALL_TIME).map(|(decision, _)| decision)
+    }
+}
+
+impl Payment {
+    fn of(method: &str, call: &Params) -> Option<Self> {
+        call.as_str().filter(|text| text.len() <= PARSED_BYTES)?;
+        match method {
+            NONCE => Some(Self { from: Args::new(call).required("").ok()?, ..Self::default() }),
+            _ => Args::new(call).required("").ok(),
+        }
+    }
+
+    /// Whether a whole fill would make it of type 2, at the suggested prices.
+    fn leaves_prices_open(&self) -> bool {
+        let prices = [self.gas_price, self.max_fee_per_gas, self.max_priority_fee_per_gas];
+        prices.iter().chain([&self.r#type, &self.authorization_list]).all(Option::is_none)
+    }
+}
+
+/// It has no gas, so a program that signs it as it is cannot pay by mistake.
+fn prices_alone(params: &kestrel_protocol::Params) -> Answer<Encoded> {
+    let (chain_id, tip) = (params.chain_id, suggested_tip(params));
+    let fields = format!(
+        r#"{{"overloaded":true,"tx":{{"type":"0x2","chainId":"{chain_id:#x}","maxFeePerGas":"{:#x}","maxPriorityFeePerGas":"{tip:#x}"}}}}"#,
+        cap_for(tip)
+    );
+    Ok(RawValue::from_string(fields).expect("it is JSON").into())
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use kestrel_admission::Caller;
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    const PAYER: Address = Address::repeat_byte(1);
+    const OTHER: Address = Address::repeat_byte(2);
+
+    fn at(path: Option<&'static str>) -> Request {
+        let mut caller = Caller::default();
+        caller.patient_path = path;
+        caller.into()
+    }
+
+    fn call(first: Value) -> Params {
+        jsonrpsee::types::Params::new(Some(&json!([first]).to_string())).into_owned()
+    }
+
+    /// It has refused a call, and its line is full of callers as light as a new one, until the test waits.
+    async fn crowded() -> Newcomers {
+        let newcomers = Newcomers::new(Duration::ZERO);
+        let fill_line = || {
+            (0..1_000).for_each(|_| _ = newcomers.turnstile.pass(&Caller::default()).now_or_never())
+        };
+        fill_line();
+        assert!(newcomers.turnstile.pass(&Caller::default()).await.is_err());
+        fill_line();
+        newcomers
+    }
+
+    #[tokio::test]
+    async fn only_some_of_a_crowd_begin_their_payments_at_once_at_the_plain_url_too() {
+        let (newcomers, fill) = (Newcomers::new(BEGINNING_TIME), call(json!({ "from": PAYER })));
+        let begin = |_| newcomers.let_in(&at(None), FILL, &fill).now_or_never();
+        assert_eq!((0..1_000).filter_map(begin).count(), 32);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_refused_fill_gets_prices_only_at_the_url_for_wallets_and_if_it_names_none() {
+        let newcomers = crowded().await;
+        for (path, fields, refusal) in [
+            (Some("/wallet"), json!({ "from": PAYER, "nonce": "0x1" }), Refusal::WithPrices),
+            (None, json!({ "from": PAYER }), Refusal::Outright),
+            (Some("/wallet"), json!({ "to": PAYER }), Refusal::Outright),
+            (Some("/wallet"), json!({ "from": PAYER, "type": "0x0" }), Refusal::Outright),
+            (Some("/wallet"), json!({ "from": PAYER, "gasPrice": "0x1" }), Refusal::Outright),
+            (Some("/wallet"), json!({ "from": PAYER, "maxFeePerGas": "0x1" }), Refusal::Outright),
+            (Some("/wallet"), json!({ "from": PAYER, "authorizationList": [] }), Refusal::Outright),
+        ] {
+            let answer = newcomers.let_in(&at(path), FILL, &call(fields.clone())).now_or_never();
+            assert_eq!(answer, Some(Err(refusal)), "{fields}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_call_after_a_refused_fill_is_refused_once_even_if_there_is_room_by_then() {
+        let (newcomers, request) = (crowded().await, at(None));
+        assert!(newcomers.let_in(&request, FILL, &call(json!({ "from": PAYER }))).await.is_err());
+        while newcomers.turnstile.pass(&Caller::default()).await.is_err() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        let nonce = async |of| newcomers.let_in(&request, NONCE, &call(json!(of))).await;
+        assert_eq!([nonce(OTHER).await, nonce(PAYER).await], [Ok(()), Err(Refusal::Outright)]);
+        assert_eq!(nonce(PAYER).await, Ok(()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_payment_that_has_its_nonce_gets_one_estimate_past_a_full_line() {
+        let (newcomers, request) = (crowded().await, at(None));
+        while newcomers.let_in(&request, NONCE, &call(json!(PAYER))).await.is_err() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        (0..1_000).for_each(|_| _ = newcomers.turnstile.pass(&Caller::default()).now_or_never());
+        let estimate = |from| {
+            newcomers.let_in(&request, ESTIMATE, &call(json!({ "from": from }))).now_or_never()
+        };
+        let refused = || Some(Err(Refusal::Outright));
+        assert_eq!([OTHER, PAYER, PAYER].map(estimate), [refused(), Some(Ok(())), refused()]);
+    }
+}
