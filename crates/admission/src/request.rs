@@ -52,7 +52,6 @@ pub(crate) enum Waiting {
 }
 
 /// What the calls of one request have in common.
-#[derive(Default)]
 pub(crate) struct Shared {
     pub caller: Caller,
     pub batch_began: Option<Instant>,
@@ -66,6 +65,28 @@ pub(crate) struct Shared {
 
 /// What calls want done [once they are answered](Request::when_answered).
 pub struct Effects(Arc<Mutex<Vec<Effect>>>);
+
+impl Shared {
+    /// A default caller is a whole connection, so a client's request must not start from the default.
+    pub fn of(caller: Caller) -> Self {
+        Self {
+            caller,
+            batch_began: None,
+            waiting: Waiting::default(),
+            is_on_socket: false,
+            library: Library::default(),
+            has_write: false,
+            is_stale: false.into(),
+            progressed_at: Mutex::default(),
+        }
+    }
+}
+
+impl Default for Shared {
+    fn default() -> Self {
+        Self::of(Caller::default())
+    }
+}
 
 impl From<Shared> for Request {
     fn from(shared: Shared) -> Self {
@@ -90,7 +111,7 @@ impl Deref for Request {
 
 impl Request {
     pub fn new(caller: Caller, batch_began: Option<Instant>) -> Self {
-        Shared { caller, batch_began, ..Shared::default() }.into()
+        Shared { batch_began, ..Shared::of(caller) }.into()
     }
 
     pub fn caller(&self) -> &Caller {
@@ -100,7 +121,7 @@ impl Request {
     /// For the subscription that this call opens, which outlasts its reply and its batch.
     pub fn for_subscription(&self) -> Self {
         let Shared { caller, is_on_socket, .. } = &*self.shared;
-        Shared { caller: caller.clone(), is_on_socket: *is_on_socket, ..Shared::default() }.into()
+        Shared { is_on_socket: *is_on_socket, ..Shared::of(caller.clone()) }.into()
     }
 
     pub fn reading_from(&self, point: ReadPoint) -> Self {

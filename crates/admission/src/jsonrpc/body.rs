@@ -63,9 +63,14 @@ impl Body {
         }
         if length > self.budgeted {
             let (target, asked_at) = (length.max(2 * self.budgeted).min(most), Instant::now());
-            let request = self.caller.clone().into();
-            self.permits
-                .push(budget.take(&request, target - self.budgeted).await.or(Err(Unread::Busy))?);
+            let more = target - self.budgeted;
+            let permit = match budget.take_if_free(&self.caller, more) {
+                Some(permit) => permit,
+                None => {
+                    budget.take(&self.caller.clone().into(), more).await.or(Err(Unread::Busy))?
+                }
+            };
+            self.permits.push(permit);
             self.budgeted = target;
             self.bytes.reserve_exact(target - self.bytes.len());
             // The wait was not the client's doing.

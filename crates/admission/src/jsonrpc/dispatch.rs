@@ -99,12 +99,11 @@ impl Server {
         let has_write = calls.iter().any(|call| call.method.as_deref() == Some(losable));
         let shared = Shared {
             has_write,
-            caller: caller.clone(),
             batch_began: (calls.len() > 1).then(Instant::now),
             waiting,
             is_on_socket: socket.is_some(),
             library: Library::of(body),
-            ..Shared::default()
+            ..Shared::of(caller.clone())
         };
         let (request, effects) = Request::from(shared).gathering_effects();
         let batch = is_batch.then(|| caller.connection.begin_batch());

@@ -193,6 +193,9 @@ impl Text {
     }
 
     pub fn push_reply(&mut self, id: &RawValue, answer: Answer<Encoded>) {
+        /// Most replies fit in this, and so need one allocation.
+        const USUAL_BYTES: usize = 256;
+        self.last.reserve(USUAL_BYTES);
         self.push(br#"{"jsonrpc":"2.0","id":"#);
         self.push(id.get().as_bytes());
         self.push(if answer.is_ok() { br#","result":"# } else { br#","error":"# });
