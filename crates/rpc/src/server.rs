@@ -1,6 +1,7 @@
 //! An rpc node's end of its sessions with front nodes.
 
 mod answering;
+mod brief;
 mod exchange;
 
 use std::{
@@ -29,7 +30,10 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use self::exchange::{Exchanges, Queued};
+use self::{
+    brief::{BriefReads, is_brief},
+    exchange::{Exchanges, Queued},
+};
 use crate::local::Local;
 
 /// A session remembers what at least this many of its latest connections have used.
@@ -113,6 +117,7 @@ impl Server {
         exchanges: Exchanges,
     ) {
         let mut connections = Recent::<u64, RelayedConnection, CONNECTIONS>::default();
+        let mut brief_reads = BriefReads::new(self.backend.head_check.clone());
         let sync = &self.backend.parts.sync;
         while let Some(Ok(FromFront { appended, floor, items })) = messages.next().await {
             appended.inspect(|end| sync.progress.heard_of_log(*end, Instant::now()));
@@ -121,11 +126,12 @@ impl Server {
             for Asked { id, ask } in items {
                 match ask {
                     Ask::Open { client, connection: number, topic, batch_age } => {
-                        let known = connections.get(&number).filter(|it| !it.is_closed());
-                        let connection = known.unwrap_or_else(|| {
-                            RelayedConnection::new(&self.clients, &self.replies)
-                        });
-                        connections.insert(number, connection.clone());
+                        let open = || RelayedConnection::new(&self.clients, &self.replies);
+                        let mut connection = connections.get_or_insert_with(number, open);
+                        if connection.is_closed() {
+                            connection = open();
+                            connections.insert(number, connection.clone());
+                        }
                         let caller = connection.caller(client);
                         let Some((exchange, ended)) = exchanges.open(id, caller.clone()) else {
                             continue;
@@ -141,12 +147,16 @@ impl Server {
                             request: Request::new(caller, began.map(Into::into)),
                             exchange,
                         };
-                        start(question.answer(topic, ended), is_read);
+                        match is_brief(&topic) {
+                            true => brief_reads.add(question, topic, ended),
+                            false => start(question.answer(topic, ended), is_read),
+                        }
                     }
                     Ask::Took { count } => exchanges.note_taken(id, count),
                     Ask::End { has_reached_client } => exchanges.end(id, has_reached_client),
                 }
             }
+            brief_reads.start();
         }
     }
 
@@ -184,11 +194,11 @@ impl Server {
     }
 }
 
-/// A read may compute for long, so it gets a task. Anything else begins here, which keeps a batch's
+/// A read may compute for long, and then gets a task. Anything else begins here, which keeps a batch's
 /// sends in order, and mostly ends here too.
-fn start(answering: impl Future<Output = ()> + Send + 'static, is_read: bool) {
+fn start(answering: impl Future<Output = ()> + Send + 'static, may_take_long: bool) {
     let mut answering = Box::pin(answering);
-    if is_read || (&mut answering).now_or_never().is_none() {
+    if may_take_long || (&mut answering).now_or_never().is_none() {
         tokio::spawn(answering);
     }
 }

@@ -162,17 +162,22 @@ impl HeadCheck {
         if request.point.head_check.is_some_and(|it| self.still_stands(it)) {
             return true;
         }
-        let needed = self.ask();
-        let mut ended = self.rounds.ended.subscribe();
-        let decided = ended.wait_for(|ended| ended.last_passed >= needed || ended.is_failing());
-        let is_current = matches!(
-            timeout(HEAD_CHECK_TIME, decided).await,
-            Ok(Ok(ended)) if ended.last_passed >= needed
-        );
+        // One that was asked for on its behalf will do if it is still under way.
+        let needed =
+            request.point.head_check.filter(|it| *it > self.rounds.ended.borrow().last_passed);
+        let passing = self.passes(needed.unwrap_or_else(|| self.ask()));
+        let is_current = timeout(HEAD_CHECK_TIME, passing).await == Ok(true);
         if !is_current {
             request.mark_stale();
         }
         is_current
+    }
+
+    /// Waits until this check or a later one has passed, or until checks keep failing.
+    pub async fn passes(&self, needed: u64) -> bool {
+        let mut ended = self.rounds.ended.subscribe();
+        let decided = ended.wait_for(|ended| ended.last_passed >= needed || ended.is_failing());
+        decided.await.is_ok_and(|ended| ended.last_passed >= needed)
     }
 
     /// Has a check start after now, and gives its number.

@@ -1,0 +1,61 @@
+//! Small reads of the head, which are most of a front's questions.
+//!
+//! Each is a few microseconds of work, and a task, a timer and a wake-up of its own for the check of
+//! Harrowgate's head would cost several times that. So those of one message wait for the check together,
+//! and are then answered one after another.
+
+use std::{sync::Arc, time::Duration};
+
+use kestrel_rpc_types::wire::Topic;
+use kestrel_view::read::head_check::HeadCheck;
+use tokio::time::timeout;
+
+use super::{answering::Question, exchange::Ended, start};
+
+const METHODS: [&str; 4] =
+    ["eth_getBalance", "eth_getTransactionCount", "eth_blockNumber", "eth_getTransactionReceipt"];
+const MOST_BYTES: usize = 256;
+/// So many share a task, which then takes about as long as one larger read.
+const TOGETHER: usize = 64;
+/// After this they go on waiting for the same check apart, each as long as its method allows.
+const SHARED_WAIT: Duration = Duration::from_millis(200);
+
+pub fn is_brief(topic: &Topic) -> bool {
+    matches!(topic, Topic::Read { method, .. } if METHODS.contains(&&**method))
+        && topic.bytes() <= MOST_BYTES
+        && !topic.may_be_provisional()
+}
+
+pub struct BriefReads {
+    head_check: Arc<HeadCheck>,
+    gathered: Vec<(Question, Topic, Ended)>,
+}
+
+impl BriefReads {
+    pub fn new(head_check: Arc<HeadCheck>) -> Self {
+        Self { head_check, gathered: Vec::new() }
+    }
+
+    pub fn add(&mut self, question: Question, topic: Topic, ended: Ended) {
+        self.gathered.push((question, topic, ended));
+        if self.gathered.len() == TOGETHER {
+            self.start();
+        }
+    }
+
+    /// Has those that were added answered.
+    pub fn start(&mut self) {
+        if self.gathered.is_empty() {
+            return;
+        }
+        let (reads, head_check) = (std::mem::take(&mut self.gathered), self.head_check.clone());
+        let check = head_check.ask();
+        tokio::spawn(async move {
+            timeout(SHARED_WAIT, head_check.passes(check)).await.ok();
+            for (mut question, topic, ended) in reads {
+                question.request.point.head_check = Some(check);
+                start(question.answer(topic, ended), false);
+            }
+        });
+    }
+}
