@@ -1,5 +1,6 @@
 //! The backend of a front node, which asks rpc nodes.
 
+mod common;
 mod generations;
 mod nodes;
 mod reading;
@@ -44,6 +45,7 @@ use tokio::{
 };
 
 use self::{
+    common::CommonReads,
     generations::Generations,
     nodes::{Nodes, RpcNode},
     reading::SharedResults,
@@ -66,6 +68,7 @@ struct Shared {
     genesis_params: Arc<kestrel_protocol::Params>,
     nodes: RwLock<Nodes>,
     shared_results: SharedResults,
+    common_reads: CommonReads,
     /// Each node's head and its end in the log, and the newest of those.
     heads: Mutex<BTreeMap<String, (u64, Position)>>,
     head: watch::Sender<(u64, Position)>,
@@ -83,13 +86,14 @@ struct Shared {
 
 impl Remote {
     pub fn new(node: &Node) -> Self {
-        Self(Arc::new(Shared {
+        Self(Arc::new_cyclic(|shared| Shared {
             net: node.net.clone(),
             health: node.health.clone(),
             data: node.data.clone(),
             genesis_params: node.genesis.params.clone().into(),
             nodes: RwLock::default(),
             shared_results: SharedResults::default(),
+            common_reads: CommonReads::spawn(shared),
             heads: Mutex::default(),
             head: watch::Sender::default(),
             shown: ShownSoFar::new(node.data.clone()).into(),
@@ -240,6 +244,10 @@ impl Backend for Remote {
         if method == "eth_syncing" && !shared.health.is_in_service() {
             let head = shared.head.borrow().0;
             return ready(vec![answer(Ok(sync_progress([head; 3]))); calls.len()]).boxed();
+        }
+        if let Some(place) = CommonReads::place_of(method, &calls) {
+            let request = request.clone();
+            return Box::pin(async move { vec![shared.common_reads.read(&request, place).await] });
         }
         let (owner, count) =
             (calls.first().and_then(|call| shared.owner(method, call)), calls.len());
