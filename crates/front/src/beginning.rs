@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 use alloy_primitives::Address;
 use kestrel_admission::{
     Client, Recent, Request, Turnstile,
-    jsonrpc::{Answer, Encoded, Methods, Params},
+    jsonrpc::{Encoded, Methods, Params},
 };
 use kestrel_rpc_types::{
     backend::Backend,
@@ -44,7 +44,10 @@ pub fn add_beginnings(table: &mut Methods, backend: &Arc<dyn Backend>) {
             async move {
                 match newcomers.let_in(&request, method, &call).await {
                     Ok(()) => backend.read(&request, method, vec![call]).await.remove(0),
-                    Err(Refusal::WithPrices) => prices_alone(&backend.params()),
+                    Err(Refusal::WithPrices) => {
+                        let params = backend.params();
+                        Ok(prices_alone(params.chain_id, suggested_tip(&params)))
+                    }
                     Err(Refusal::Outright) => Err(Error::Unavailable(CROWDED.into()).into()),
                 }
             }
@@ -152,13 +155,12 @@ impl Payment {
 }
 
 /// It has no gas, so a program that signs it as it is cannot pay by mistake.
-fn prices_alone(params: &kestrel_protocol::Params) -> Answer<Encoded> {
-    let (chain_id, tip) = (params.chain_id, suggested_tip(params));
+fn prices_alone(chain_id: u64, tip: u128) -> Encoded {
     let fields = format!(
         r#"{{"overloaded":true,"tx":{{"type":"0x2","chainId":"{chain_id:#x}","maxFeePerGas":"{:#x}","maxPriorityFeePerGas":"{tip:#x}"}}}}"#,
         cap_for(tip)
     );
-    Ok(RawValue::from_string(fields).expect("it is JSON").into())
+    RawValue::from_string(fields).expect("it is JSON").into()
 }
 
 #[cfg(test)]
@@ -192,6 +194,13 @@ mod tests {
         assert!(newcomers.turnstile.pass(&Caller::default()).await.is_err());
         fill_line();
         newcomers
+    }
+
+    #[test]
+    fn the_prices_alone_are_as_the_tests_of_real_clients_play_them() {
+        let parse = |text| serde_json::from_str::<Value>(text).unwrap();
+        let written = prices_alone(7_447, 1_000_000_000);
+        assert_eq!(parse(written.get()), parse(include_str!("prices-alone.json")));
     }
 
     #[tokio::test]

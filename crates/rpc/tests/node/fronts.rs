@@ -121,6 +121,40 @@ async fn a_subscription_gets_far_more_than_an_rpc_node_sends_ahead() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reads_that_share_a_question_or_a_check_never_miss_a_block_that_came_before_them() {
+    let (world, _nodes, front) = start().await;
+    let (http, url) = (reqwest::Client::new(), format!("{}/wallet", front.url));
+    // A starved machine can fail a check, and only the mark then promises nothing.
+    let read = async |method, params: Value| loop {
+        let reply = http.post(&url).json(&request(0, method, params.clone())).send().await.unwrap();
+        let is_stale = reply.headers().contains_key("kestrel-stale");
+        match reply.json::<Value>().await.unwrap()["result"].take() {
+            result if is_stale || result.is_null() => {}
+            result => return result,
+        }
+    };
+    let others = async {
+        loop {
+            join_all((0..8).map(|_| read("eth_blockNumber", json!([])))).await;
+        }
+    };
+    let reading = async {
+        for number in 1..=20 {
+            world.stores().append(alice().pay(number - 1, PAYEE, 1));
+            let block = world.stores().propose();
+            world.stores().commit(&block);
+            let (head, header, balance) = tokio::join!(
+                read("eth_blockNumber", json!([])),
+                read("eth_getBlockByNumber", json!(["latest", false])),
+                read("eth_getBalance", json!([PAYEE, "latest"])),
+            );
+            assert_eq!([&head, &header["number"], &balance], [&hex(number); 3]);
+        }
+    };
+    tokio::select! { () = reading => {}, () = others => unreachable!() }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_head_is_compressed_and_never_taken_for_the_one_before() {
     let (world, _nodes, front) = start().await;
     for first in [0, 100] {
