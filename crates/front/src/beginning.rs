@@ -55,10 +55,12 @@ pub fn add_beginnings(table: &mut Methods, backend: &Arc<dyn Backend>) {
     }
 }
 
+type Decisions = Recent<(Client, Address), Option<(Decision, Instant)>>;
+
 struct Newcomers {
     turnstile: Turnstile,
     /// While the turnstile is shedding, what each sender's next call is to get.
-    decided: Mutex<Recent<(Client, Address), Option<(Decision, Instant)>>>,
+    decided: Mutex<Decisions>,
 }
 
 #[derive(Clone, Copy)]
