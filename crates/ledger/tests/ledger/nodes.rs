@@ -3,12 +3,14 @@
 use std::{path::Path, time::Duration};
 
 use alloy_primitives::{B256, keccak256};
+use kestrel_ledger::rules::token_hash;
 use kestrel_net::{CallError, Net};
 use kestrel_protocol::{
     Answer, Denial, Leg, PaymentDetails, Question, Reason, Role,
     holds::{ExtendHolds, Extended, MAX_EXTENSION, Object, Stopped},
     judge::{GetSettledIds, fingerprint},
     ledger::{CheckLegs, GetHead, Verdict},
+    notices::{ContinueHolds, Named},
 };
 use serde_json::json;
 use tokio::time::timeout;
@@ -215,4 +217,32 @@ async fn the_legs_of_a_large_extension_are_replicated_once_however_often_they_ar
     let logged = || count_in_raft_log(&folder(), missing.as_slice());
     until(|| logged() >= LEDGERS.len() * 1_000).await;
     assert_eq!(logged(), LEDGERS.len() * 1_000);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_edit_on_notice_is_answered_once_it_has_applied_though_its_token_is_then_replaced() {
+    let group = Group::start().await;
+    let (id, net) = (group.live().await, group.builder());
+    let (builder, pipeline) = (group.list(&[]).await, net.group(Role::Ledger).pipeline(TIMEOUT));
+    let versions = vec![Named { index: 0, version: u64::MAX }];
+    let pass = ContinueHolds { versions, ..builder.call(Vec::new()).into() };
+    while pipeline.call(pass.clone()).await.is_err() {}
+
+    let (mut sources, mut copy) = (net.sources_feed(), SourceCopy::default());
+    let rotate = async {
+        while copy.sources.get(&id).is_none_or(|it| it.amount == 100) {
+            copy.take(timeout(TIMEOUT, sources.next()).await.unwrap());
+        }
+        let rotation = group.command(json!({ "tokenHash": token_hash("new") }));
+        // Only a repeat after a lost reply would find its token gone.
+        group.send(Some("alder"), "rotateOwnToken", json!([rotation])).await.ok();
+    };
+    let top_up = async {
+        let reply =
+            group.write("alder", "topUpAllocation", json!({ "id": id, "amount": "0x1" })).await;
+        (reply, group.read("birch", "getAllocation", json!({ "id": id })).await)
+    };
+    let ((), (reply, read)) = tokio::join!(rotate, top_up);
+    assert_eq!([&reply["amount"], &read["amount"]], ["0x65", "0x65"]);
+    assert_eq!(group.read("new", "getAllocation", json!({ "id": id })).await["amount"], "0x65");
 }
