@@ -57,3 +57,41 @@ The builder's simulation now has hostile banks, and fails on any honest wrong pr
 
 - My first standby blamed a lead for 5 s and then rested. A lead that won each race for the list's end stayed the lead, and slowed edits again after each 5 s. The blame now doubles for the same lead, and the rest applies only to another.
 - One command can now end an allocation's wait with a top-up and begin a new one with a reduction. The check that a deadline never moves had assumed one write to a command.
+
+## Measurements
+
+Release 0.5.0 (`cffc3f29`) and `f71eadf1` ran alternately under the latter's bench, as release builds with the data in memory, on 8 cores of a 32-core AMD EPYC virtual machine. Another cluster ran on the other 24.
+`f71eadf1` has notices and the pipeline, and no change to the executor or the gate. The two parts were not measured apart here. Every run is listed, and none broke a promise.
+
+```sh
+taskset -c 0-7 kestrel bench workloads/faults/edits-with-a-site-lost.toml --binary BINARY --dir /dev/shm/c \
+  --ledgers 3 --logs 3 --builders 3 --rpcs 2 --verifiers 2 --provers 9
+```
+
+It offers 5,000 transactions and 1,800 edits a second, at sites 20, 70 and 90 ms apart. The floor is 6 s.
+
+| | | Release 0.5.0 | With notices |
+| --- | --- | --- | --- |
+| The whole run | Wrong predictions | 99; 84; 86 | **0; 0; 0** |
+| | Records run again | 242,946; 354,751; 353,865 | 1,986; 2,496; 2,397 |
+| 16 s with no fault | Finalized a second | 4,819; 4,344; 4,287 | 4,960 in each |
+| | Worst p99, s | 19.7; 39.2; 41.3 | 7.06; 7.20; 6.63 |
+| | An edit's answer, p50, ms | 162; 184; 169 | 151; 151; 153 |
+| | An edit's answer, p99, ms | 967; 1,605; 1,132 | **286; 279; 304** |
+| 30 s without the leaders' site | Finalized a second | 1,768; 882; 849 | **4,953; 4,950; 4,951** |
+| | Turned away, of 150,000 | 93,480; 111,560; 111,540 | **0; 0; 0** |
+| | Worst p99, s | 23.2; 34.5; 36.3 | **6.91; 7.21; 7.33** |
+| | An edit's answer, p50, ms | 396; 424; 419 | 349; 351; 348 |
+| | An edit's answer, p99, ms | 1,964; 1,830; 2,205 | 2,047; 1,830; 2,049 |
+
+**These overstate the gain.** The workload slows each builder by a factor that suited a quieter machine, and here release 0.5.0 had begun to collapse before the cut. [There](a-bench-that-flattered.md#the-leaders-site-lost) it committed 3,701 to 3,978 a second after the cut, with a worst p99 of 8.3 to 8.8 s.
+The first phase's worst window includes payments that were in flight at the cut. The second phase's p99 for edits is the election, which is over 1% of that phase.
+
+The price shows at one site. This is the reference load for 25 s, with 4 s proofs and two confirmers, on the same cores.
+
+| | Release 0.5.0 | With notices |
+| --- | --- | --- |
+| An edit's answer, p50, ms | 11; 11; 10 | 12; 12; 13 |
+| An edit's answer, p99, ms | 21; 21; 20 | 27; 29; 29 |
+| Worst p99 over the floor, s | 0.06; 0.06; 0.05 | 0.04; 0.05; 0.05 |
+| The ledger's CPU, s | 37; 38; 32 | 41; 41; 45 |
