@@ -9,7 +9,7 @@ use kestrel_log::{Command, Config, Log};
 use kestrel_protocol::holds::ExtendHolds;
 use kestrel_protocol::log::{Appended, LogBatch};
 use kestrel_protocol::notices::{ContinueHolds, Continued, Named};
-use kestrel_protocol::{Answer, Genesis, Position, Question};
+use kestrel_protocol::{Answer, Fork, Genesis, Position, Question};
 use kestrel_raft::{Machine, MemoryTables};
 
 use crate::world::{START_MS, TICK_MS};
@@ -92,6 +92,11 @@ impl Clone for Store<Ledger> {
 
 impl Store<Ledger> {
     pub fn continue_holds(&mut self, builder: &str, call: ContinueHolds) -> Continued {
+        if !self.machine.has(Fork::Notices) {
+            let (after, now_ms) = (call.call.after, self.clock.now_ms);
+            let reply = self.machine.answer_extension(now_ms, builder, call.call, &mut self.tables);
+            return Continued { after, reply };
+        }
         let command =
             rules::Command::Continue { builder: builder.into(), call: Box::new(call.into()) };
         self.machine.execute(self.clock.now_ms, command, &mut self.tables).continued()

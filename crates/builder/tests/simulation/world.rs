@@ -117,6 +117,8 @@ pub struct World {
     pub promises: Promises,
     pub weather: Weather,
     pub is_chaotic: bool,
+    /// The protocol version that the operator activates at the start.
+    pub version: u32,
     /// A leader of release 0.5.0 appends forged records, so every node must still cope with them.
     pub has_checking_leader: bool,
     /// If set, a follower gets at most this many records at once, and only while it asks for more.
@@ -160,6 +162,7 @@ impl World {
             promises: Promises::new(block, &ledger),
             weather: Weather::default(),
             is_chaotic: false,
+            version: kestrel_protocol::VERSION,
             has_checking_leader: false,
             log_batch: None,
             stand_in: StandIn::new(&genesis.params, testing::prover_key()),

@@ -2,6 +2,7 @@
 
 use alloy_primitives::U256;
 use kestrel_chain::testing::BALANCE;
+use kestrel_protocol::{Amendment, VERSION};
 
 use super::*;
 use crate::payouts::{Payout, Reference, Terms, colliding_references, many_withdrawals};
@@ -154,9 +155,10 @@ fn a_crowd_behind_an_allocation_that_is_fully_held_delays_nobody() {
     assert_flood_costs_nothing(world, sign, &[Reason::AllocationInsufficient]);
 }
 
-#[test]
-fn a_bank_that_revokes_each_allocation_just_before_its_turn_forces_only_a_few_round_trips() {
+fn revoke_each_allocation_just_before_its_turn(version: u32) -> World {
     let mut world = with_customers(100);
+    world.version = version;
+    world.promises.list.amendments.insert(1, Amendment::new(version, world.params.clone()));
     let ids: Vec<_> = (0..100).map(|_| lasting_allocation(&mut world, 1)).collect();
     world.run_idle(1_300);
     let (calls, entries) = (world.promises.count(HoldCalls), world.promises.list.entries.len());
@@ -172,6 +174,22 @@ fn a_bank_that_revokes_each_allocation_just_before_its_turn_forces_only_a_few_ro
     }
     assert_eq!(world.promises.list.entries.len() - entries, ids.len());
     assert!(world.promises.count(HoldCalls) - calls <= FEW_CALLS);
+    world
+}
+
+#[test]
+fn under_version_5_a_builder_that_has_caught_up_ends_the_wait_of_a_bank_that_revokes_each_allocation()
+ {
+    let mut world = revoke_each_allocation_just_before_its_turn(5);
+    assert!(world.promises.count(WrongPredictions) > 0);
+    // The bank need not wait out the whole second.
+    assert_eq!(world.ledger.machine.edit_waits_ended(), 1);
+    world.drain();
+}
+
+#[test]
+fn a_bank_that_revokes_each_allocation_just_before_its_turn_forces_only_a_few_round_trips() {
+    let mut world = revoke_each_allocation_just_before_its_turn(VERSION);
     assert_eq!(world.promises.count(WrongPredictions), 0);
     assert!(world.promises.notices.waited > 0 && world.promises.notices.is_idle());
     world.drain();

@@ -16,10 +16,10 @@ impl World {
     /// does only its own work.
     pub(super) fn tick_ledger(&mut self) {
         let Store { machine, tables, clock, .. } = &mut self.ledger;
-        let tick = if machine.heartbeat().active_version == VERSION {
+        let tick = if machine.heartbeat().active_version == self.version {
             Command::Tick
         } else {
-            Command::activate(KnownVersion::NEWEST)
+            Command::activate(KnownVersion::try_from(self.version).unwrap())
         };
         machine.execute(clock.now_ms, tick, tables);
         self.promises.list.follow(Cause::Time, &self.ledger);
@@ -127,8 +127,7 @@ impl World {
         match self.send_write(write) {
             Written::Applied(outcome) => outcome.ok(),
             Written::Repeated => unreachable!("each command has a new ID"),
-            Written::Queued { .. } => unreachable!("this version has notices instead"),
-            Written::Noticed { .. } | Written::Busy => None,
+            Written::Queued { .. } | Written::Noticed { .. } | Written::Busy => None,
         }
     }
 
