@@ -102,6 +102,10 @@ pub const QUOTA_UNIT_BYTES: usize = 512;
 /// Each transaction that a sender pays for earns it this many of those units of refusals. At 21,000
 /// gas, that is about what the same bytes cost as calldata.
 pub const PAID_UNITS: f64 = 8.0;
+/// Each transaction that it pays for after this many also adds a unit to its quota.
+pub const PAID_BEFORE_GROWTH: u64 = 1_024;
+/// A quota grows to at most this many times `senderOpen`: by default, 30,000 a second for 17 s.
+pub const MOST_QUOTAS: u64 = 8;
 /// The refused units that time clears, for all senders together: 33 MB a day.
 pub const FORGIVEN_UNITS_PER_S: f64 = 0.75;
 /// While more than this is refused, or is large and open, senders must earn their allowance.

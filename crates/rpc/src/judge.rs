@@ -47,7 +47,7 @@ use parking_lot::Mutex;
 
 use self::{
     afresh::Afresh,
-    check::{Standing, backing_off, has_no_coin, is_next_transfer},
+    check::{Standing, backing_off, has_no_coin, is_next_transfer, quota_of},
     unfunded::Unfunded,
 };
 
@@ -211,7 +211,7 @@ impl Judge {
         let must_pay = is_fresh && is_next_transfer(tx);
         let applicant = Applicant { sender, units, sealed_nonce: tx.sealed_nonce, must_pay };
         let open = || self.parts.txs.open.sender(sender).map_or(0, |sender| sender.open);
-        let quota = self.params().limits.sender_open;
+        let quota = quota_of(tx, &self.params());
         self.parts.backoff.let_in(&applicant, quota, open).ok_or_else(backing_off)
     }
 

@@ -3,9 +3,11 @@
 //! Each is a pure function of the send and of what the judge has read.
 
 use kestrel_chain::{AccountView, Block, StateView, Tx};
+use kestrel_protocol::Params;
 use kestrel_protocol::{Fork, deadline::accept_before};
 use kestrel_rpc_types::{
     case::{Candidate, Verdict},
+    limits::{MOST_QUOTAS, PAID_BEFORE_GROWTH},
     rejection::{Rejection, RejectionReason},
 };
 use kestrel_view::read::{first::floor_over, open::Sender, pending::PendingAccount};
@@ -54,9 +56,9 @@ impl Standing<'_> {
         }
     }
 
-    fn check(self, Candidate { record, max_cost, .. }: &Candidate) -> Result<(), Rejection> {
+    fn check(self, tx @ Candidate { record, max_cost, .. }: &Candidate) -> Result<(), Rejection> {
         let PendingAccount { account, is_partial, deferred_from, .. } = self.pending;
-        let (Tx { sender, nonce, .. }, quota) = (record, self.tip.params.limits.sender_open);
+        let (Tx { sender, nonce, .. }, quota) = (record, quota_of(tx, &self.tip.params));
         Err(if let Some(before_ms) = self.passed_accept_before(record) {
             Rejection::past_accept_before(before_ms, self.log_ms)
         } else if *nonce < account.nonce {
@@ -85,6 +87,14 @@ impl Standing<'_> {
         let before_ms = accept_before(&tx.envelope()?)?;
         (before_ms <= self.log_ms && self.head.manifest.has(Fork::Deadlines)).then_some(before_ms)
     }
+}
+
+/// What its sender may have open. A bank's own account needs more than a wallet, and earns it: each further
+/// unit has cost a paid transaction, which is eight times the price of a refusal that is paid off later.
+pub fn quota_of(tx: &Candidate, params: &Params) -> u32 {
+    let base = u64::from(params.limits.sender_open);
+    let earned = tx.sealed_nonce.saturating_sub(PAID_BEFORE_GROWTH);
+    (base + earned).min(base * MOST_QUOTAS).try_into().unwrap_or(u32::MAX)
 }
 
 /// Whether it needs coin, and its sender has had none as far as this node has executed.

@@ -23,12 +23,15 @@ use crate::{
     read::{index::TxIndex, live_block::LiveBlock, open::weight},
 };
 
-/// Blocks that may always wait for the disk.
+/// Blocks that may always wait for the disk: one in each stage, and the next.
+const LEAST_QUEUED_BLOCKS: usize = 3;
+/// Up to this many may wait while they take no more than this.
 const QUEUED_BLOCKS: usize = 18;
+const QUEUED_BYTES: usize = 2 << 30;
 /// Small blocks cost syncs rather than memory, so up to this many may wait while they take no more
 /// than this, unless the disk is stuck. Past that the node lags, and admission closes.
 const QUEUED_SMALL_BLOCKS: usize = 1_024;
-const QUEUED_BYTES: usize = 64 << 20;
+const QUEUED_SMALL_BYTES: usize = 64 << 20;
 
 struct Job {
     block: Arc<LiveBlock>,
@@ -103,20 +106,20 @@ impl Writer {
         evicted: Vec<Arc<LiveBlock>>,
     ) -> Result<(), Stopped> {
         self.queued_bytes.drain(..self.stored.try_iter().count());
-        while !self.has_room() {
+        while !has_room(&self.queued_bytes, self.load.is_disk_stuck.load(Ordering::Relaxed)) {
             self.stored.recv().map_err(|_| Stopped)?;
             self.queued_bytes.pop_front();
         }
         self.queued_bytes.push_back(block.memory_bytes());
         self.jobs.send(Job { block, evicted }).map_err(|_| Stopped)
     }
+}
 
-    fn has_room(&self) -> bool {
-        self.queued_bytes.len() < QUEUED_BLOCKS
-            || (self.queued_bytes.len() < QUEUED_SMALL_BLOCKS
-                && self.queued_bytes.iter().sum::<usize>() < QUEUED_BYTES
-                && !self.load.is_disk_stuck.load(Ordering::Relaxed))
-    }
+fn has_room(queued_bytes: &VecDeque<usize>, is_disk_stuck: bool) -> bool {
+    let (blocks, bytes) = (queued_bytes.len(), queued_bytes.iter().sum::<usize>());
+    blocks < LEAST_QUEUED_BLOCKS
+        || (blocks < QUEUED_BLOCKS && bytes < QUEUED_BYTES)
+        || (blocks < QUEUED_SMALL_BLOCKS && bytes < QUEUED_SMALL_BYTES && !is_disk_stuck)
 }
 
 impl Encoding {
@@ -193,5 +196,20 @@ fn count(live: &LiveBlock) {
     if let Some((tx, finalized_ms)) = first.zip(live.times.lock().finalized_ms) {
         let wait_s = finalized_ms.saturating_sub(tx.timestamp_ms) as f64 / 1e3;
         metrics::histogram!("kestrel_rpc_longest_wait_seconds").record(wait_s);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_disk_keeps_fewer_blocks_waiting_the_larger_they_are() {
+        let waiting = |block_bytes: usize, is_disk_stuck| {
+            (0..).find(|count| !has_room(&vec![block_bytes; *count].into(), is_disk_stuck))
+        };
+        let counts = [1 << 10, 8 << 20, 400 << 20, 4 << 30].map(|it| waiting(it, false));
+        assert_eq!(counts, [1_024, 18, 6, 3].map(Some));
+        assert_eq!(waiting(1 << 10, true), Some(18));
     }
 }
