@@ -1,20 +1,25 @@
 //! The coin that a transaction moves when it runs without the EVM, and payments, which do no more.
 
 use alloy_consensus::{Transaction, TxEnvelope};
+use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{Address, U256};
-use kestrel_rules::{AccountView, BlockEnv, Executed, evm, meter, validate};
+use kestrel_rules::meter::{self, Work};
+use kestrel_rules::{AccountView, BlockEnv, Executed, evm, validate};
 
 use crate::overlay::Access;
 
-/// The one address of its access list, as for a signed time of acceptance. `None` if it has more in that
-/// list, or any authorization, and so needs the EVM.
-pub(crate) fn listed_address(tx: &TxEnvelope) -> Option<Option<Address>> {
+/// An access list may carry a payment's ID and a time of acceptance. This is room for a few more.
+const MOST_LISTED: Work = 16;
+
+/// The work of its access list. `None` if that is long, or it has an authorization, and so needs the EVM.
+pub(crate) fn work_of_list(tx: &TxEnvelope) -> Option<Work> {
     tx.authorization_list().is_none().then_some(())?;
-    match tx.access_list().map_or(&[][..], |list| list) {
-        [] => Some(None),
-        [item] if item.storage_keys.is_empty() => Some(Some(item.address)),
-        _ => None,
-    }
+    let listed: Work = access_list(tx).iter().map(|item| 1 + item.storage_keys.len() as Work).sum();
+    (listed <= MOST_LISTED).then_some(listed * meter::LISTED)
+}
+
+pub(crate) fn access_list(tx: &TxEnvelope) -> &[AccessListItem] {
+    tx.access_list().map_or(&[], |list| list)
 }
 
 /// None of it depends on the state.
@@ -77,7 +82,7 @@ impl Coin {
 /// The recipient, if `tx` is a payment provided that this has no code.
 pub(crate) fn payee(sender: Address, tx: &TxEnvelope) -> Option<Address> {
     // Every precompile's address is below 2^16.
-    let is_plain = tx.input().is_empty() && listed_address(tx).is_some();
+    let is_plain = tx.input().is_empty() && work_of_list(tx).is_some();
     tx.to().filter(|to| is_plain && *to != sender && to[..18] != [0; 18])
 }
 
@@ -94,9 +99,9 @@ pub(crate) fn payment(
     is_payee_new: bool,
 ) -> (Executed, Coin) {
     let mut executed = Executed::payment(payee, tx.value(), is_payee_new && !tx.value().is_zero());
-    if let Some(Some(_)) = listed_address(tx) {
+    if let Some(work @ 1..) = work_of_list(tx) {
         executed.gas_used = evm::gas_used(evm::initial_gas(tx), 0, 0);
-        executed.work += meter::LISTED;
+        executed.work += work;
     }
     let coin = Coin::new(env, [sender, payee], tx, executed.gas_used, U256::ZERO);
     coin.record(&mut executed);

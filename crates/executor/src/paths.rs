@@ -29,7 +29,7 @@ use kestrel_rules::meter::{SMALL, Work};
 use kestrel_rules::{BlockEnv, Executed};
 use parking_lot::RwLock;
 
-use crate::coin::{Coin, listed_address};
+use crate::coin::{Coin, work_of_list};
 use crate::overlay::Overlay;
 pub(crate) use program::{Path, Text};
 pub(crate) use replay::{Call, Cursor, Stop, Tree};
@@ -58,7 +58,6 @@ pub(crate) struct Kind {
     to: Address,
     selector: [u8; 4],
     input_bytes: usize,
-    has_access_list: bool,
     version: u32,
     chain_id: u64,
     /// Its account is warm from the start.
@@ -70,11 +69,11 @@ impl Kind {
     pub fn of(env: &BlockEnv, tx: &TxEnvelope) -> Option<Self> {
         let (selector, words) = tx.input().split_first_chunk()?;
         (words.len() % 32 == 0 && words.len() <= MOST_INPUT_BYTES).then_some(())?;
+        work_of_list(tx)?;
         Some(Self {
             to: tx.to()?,
             selector: *selector,
             input_bytes: tx.input().len(),
-            has_access_list: listed_address(tx)?.is_some(),
             version: env.version,
             chain_id: env.params.chain_id,
             operator: env.params.operator,
@@ -149,7 +148,8 @@ pub(crate) fn learn(
         state.trace.clear();
         state.read_account(sender);
         let (again, _) = run(&Tree::of(path.clone()), env, state, tx)?;
-        let is_same = (again.gas_used, &again.logs) == (executed.gas_used, &executed.logs)
+        let is_same = (again.gas_used, again.work) == (executed.gas_used, executed.work)
+            && again.logs == executed.logs
             && state.trace.has_writes_of(&on_revm);
         debug_assert!(is_same, "a path does not repeat {tx:?}");
         is_same.then_some(())

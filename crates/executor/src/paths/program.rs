@@ -213,7 +213,7 @@ pub(crate) struct Path {
     /// The coin that the recipient pays to the sender.
     pub(super) payout: Operand,
     pub(super) gas: Gas,
-    /// The first call's result, without its logs.
+    /// The first call's result, without its logs and the work of its access list.
     pub(super) first: Executed,
     /// The steps that depend on the state. `None` if a slot's key, a log or the payout does too.
     pub(super) on_state: Option<Vec<Step>>,

@@ -21,6 +21,7 @@ use revm::{InspectEvm, Inspector};
 use super::program::{Binary, Gas, Input, LogShape, Path, Step};
 use super::replay::Call;
 use super::symbols::{Byte, Expression, Symbols, Word, ZERO};
+use crate::coin::work_of_list;
 use crate::overlay::Overlay;
 use storage::Storage;
 
@@ -42,7 +43,9 @@ pub(super) fn record(
     let mut evm = evm::new(state).with_inspector(Watching(Some(recorder)));
     (evm.ctx.cfg.chain_id, evm.ctx.block) = (env.params.chain_id, evm::block_env(env));
     evm.inspect_one_tx(evm::tx_env(sender, tx)).ok()?;
-    evm.inspector.0?.finish(executed)
+    let mut first = executed.again(0, Vec::new());
+    first.work -= work_of_list(tx)?;
+    evm.inspector.0?.finish(first)
 }
 
 struct Recorder<'a> {
@@ -389,7 +392,7 @@ impl<'a> Recorder<'a> {
         Some(())
     }
 
-    fn finish(self, executed: &Executed) -> Option<Path> {
+    fn finish(self, first: Executed) -> Option<Path> {
         let Self { mut symbols, storage, logs, payout, gas, .. } = self;
         let payout = symbols.operand(payout.unwrap_or(ZERO))?;
         let shape = |(address, topics, data): (_, Vec<_>, Vec<_>)| {
@@ -416,7 +419,7 @@ impl<'a> Recorder<'a> {
             logs,
             payout,
             gas: gas?,
-            first: executed.again(0, Vec::new()),
+            first,
         })
     }
 }

@@ -7,7 +7,7 @@ use alloy_primitives::{Address, B256, Log, U256};
 use kestrel_rules::{BlockEnv, Executed, evm};
 
 use super::program::{Input, Path, Register, Step, Text};
-use crate::coin::{Coin, listed_address};
+use crate::coin::{Coin, access_list, work_of_list};
 use crate::layer::Slot;
 use crate::overlay::{Access, Trace};
 
@@ -160,8 +160,8 @@ impl Path {
         sender: Address,
         tx: &TxEnvelope,
     ) -> Option<(Executed, Coin)> {
-        // Such an account would be warm.
-        if listed_address(tx)?.is_some_and(|listed| self.contracts.contains(&listed)) {
+        // Such an account would be warm, and so might its slots.
+        if access_list(tx).iter().any(|item| self.contracts.contains(&item.address)) {
             return None;
         }
         let initial = evm::initial_gas(tx);
@@ -172,6 +172,7 @@ impl Path {
             Log::new_unchecked(log.address, topics.collect(), log.data.to_vec(registers).into())
         });
         let mut executed = self.first.again(gas_used, logs.collect());
+        executed.work += work_of_list(tx)?;
         let coin =
             Coin::new(env, [sender, self.contracts[0]], tx, gas_used, *self.payout.get(registers));
         coin.record(&mut executed);

@@ -1,5 +1,6 @@
 //! The gateway and real tokens, at the edges of what they accept.
 
+use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{Address, B256, U256, keccak256};
 use alloy_sol_types::{SolCall, SolValue, sol};
 use kestrel_protocol::{VERSION, deadline::accept_before_entry, gateway};
@@ -145,7 +146,7 @@ fn legs_give_the_references_results() {
 
 /// Only the first of each form of call, such as one to a new holder, runs on the EVM.
 #[test]
-fn everyday_transactions_need_no_evm_with_the_least_gas_or_a_time_of_acceptance() {
+fn everyday_transactions_need_no_evm_with_the_least_gas_an_id_or_a_time_of_acceptance() {
     const COUNT: u64 = 400;
     let amount = U256::from(2);
     for which in 0..TOKENS + 3 {
@@ -171,6 +172,8 @@ fn everyday_transactions_need_no_evm_with_the_least_gas_or_a_time_of_acceptance(
                 }
             };
             tx.access_list.0.extend((count % 2 == 0).then(|| accept_before_entry(count)));
+            let payment_id = AccessListItem { address: Address::ZERO, storage_keys: vec![id] };
+            tx.access_list.0.extend((count % 3 == 0).then_some(payment_id));
             tx.gas_limit = twins.least_gas(from, &tx);
             assert!(twins.send(from, tx));
         }

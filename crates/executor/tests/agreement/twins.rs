@@ -108,14 +108,14 @@ impl Twins {
     pub fn send_varied(&mut self, from: Address, mut tx: TxEip1559, named: &[Address]) -> bool {
         let rng = &mut self.rng;
         tx.max_fee_per_gas += rng.random_range(0..3) * 5;
-        for _ in 0..*[0, 0, 0, 0, 0, 1, 1, 1, 2].choose(rng).unwrap() {
-            let special = [from, *tx.to.to().unwrap(), self.env.params.operator];
+        for _ in 0..*[0, 0, 0, 0, 0, 1, 1, 2, 2, 3].choose(rng).unwrap() {
+            let special = [from, *tx.to.to().unwrap(), self.env.params.operator, Address::ZERO];
             let address = match rng.random_range(0..8) {
                 0 => *special.choose(rng).unwrap(),
                 1 => *named.choose(rng).unwrap(),
                 _ => Address::from_word(rng.random::<[u8; 32]>().into()),
             };
-            let storage_keys = Vec::from_iter(rng.random_ratio(1, 8).then_some(B256::ZERO));
+            let storage_keys = vec![B256::ZERO; *[0, 0, 0, 1, 1, 1, 2, 14].choose(rng).unwrap()];
             tx.access_list.0.push(AccessListItem { address, storage_keys });
         }
         if rng.random_ratio(1, 6) {
