@@ -29,7 +29,7 @@ So does all that sets a slot's price: which slots coincide, and which values are
 
 ## Measurements
 
-MEASUREMENTS
+One run of `cargo bench -p kestrel-chain --bench execution -- follower 1000000 100000 12 plain`, on four busy cores, took 1.38 µs on the executing thread against 2.17 before, and 7.4 µs of CPU against 8.3.
 
 ## Checking it
 

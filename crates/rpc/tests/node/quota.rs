@@ -40,6 +40,7 @@ async fn a_sender_that_has_paid_for_much_earns_a_larger_quota_up_to_a_limit() {
         for nonce in paid..nonce {
             rpc.send(&alice().pay(nonce, PAYEE, 1)).await;
         }
+        assert_eq!(rpc.pending_nonce(alice()).await, hex(nonce));
         let error = rpc.try_send(&alice().pay(nonce, PAYEE, 1)).await.unwrap_err();
         assert_eq!(error["data"]["reason"], "sender_quota");
     }
