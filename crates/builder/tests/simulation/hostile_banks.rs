@@ -218,7 +218,15 @@ impl Run {
                 let versions = vec![Named { index: 0, version }];
                 world.continue_as_liar(LIAR, ContinueHolds { versions, ..call.into() });
             }
-            Trouble::Everything if world.rng.random_bool(0.002) => world.report_log_recovery(),
+            Trouble::Everything if world.rng.random_bool(0.002) => {
+                // The record of the list expects each recovery to lose some block.
+                let machine = &world.ledger.machine;
+                if machine.holds_tip().1 != machine.heartbeat().holds
+                    && !machine.awaits_lost_order()
+                {
+                    world.report_log_recovery();
+                }
+            }
             _ => {}
         }
     }

@@ -65,3 +65,39 @@ fn a_revocation_waits_for_the_predictions_that_one_call_had_no_room_for() {
     assert_eq!(world.promises.count(Legs), PAYERS as usize);
     assert_eq!(world.promises.count(WrongPredictions), 0);
 }
+
+#[test]
+fn an_election_does_not_use_up_a_notices_time() {
+    let mut world = with_builders(1, 14);
+    let id = lasting_allocation(&mut world, 1);
+    world.run_idle(2_000);
+    world.node("builder-0").until.paused_ms = world.now_ms + 200;
+    world.write(Party::Bank(world.bank(BANKS[0])), Action::Edit(id, Edit::TopUp(1)));
+    world.ledger.clock.now_ms += 1_500;
+    world.run_idle(100);
+    assert!(world.ledger.machine.are_notices_on() && !world.promises.notices.is_idle());
+    world.run_until("P8: the edit applies", |world| world.promises.notices.is_idle());
+}
+
+#[test]
+fn a_bank_that_empties_and_refills_an_allocation_among_its_legs_causes_no_wrong_prediction() {
+    const PAYERS: u64 = 24;
+    // At some of these times a predicted leg is on its way, and none is held yet.
+    for edit_tick in 4..12 {
+        let mut world = World::new(1, Shape { wallets: PAYERS, ..shape(1, 14) });
+        let (id, bank) = (lasting_allocation(&mut world, 50), Party::Bank(world.bank(BANKS[0])));
+        world.node("builder-0").link_ms = 80;
+        world.run_idle(3_100);
+        for tick in 0..PAYERS {
+            world.post(0, Wallet::new(tick).withdraw(0, B256::ZERO, id, BANKS[0], 1));
+            for edit in
+                [Edit::Reduce(50), Edit::TopUp(50)].into_iter().filter(|_| tick == edit_tick)
+            {
+                world.write(bank, Action::Edit(id, edit));
+            }
+            world.run_idle(TICK_MS);
+        }
+        world.drain();
+        assert_eq!(world.promises.count(WrongPredictions), 0);
+    }
+}
