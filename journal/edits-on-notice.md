@@ -58,6 +58,9 @@ The builder's simulation now has hostile banks, and fails on any honest wrong pr
 - My first standby blamed a lead for 5 s and then rested. A lead that won each race for the list's end stayed the lead, and slowed edits again after each 5 s. The blame now doubles for the same lead, and the rest applies only to another.
 - One command can now end an allocation's wait with a top-up and begin a new one with a reduction. The check that a deadline never moves had assumed one write to a command.
 
+In 48 of those seeds, with 16,986 legs and 22,548 notices, 104 predictions were wrong: 75 while notices were off, 23 after a rival's pass, 3 after a commit, 2 after a truncation and 1 after an officer's act.
+Fourteen of the model's sixteen mistakes are patches in `tests/planted-bugs`. Sixteen seeds catch ten of them, and the other four needed a scenario each. The two that are not planted are other designs: answering a bank early, and judging as of a version.
+
 ## Measurements
 
 Release 0.5.0 (`cffc3f29`) and `f71eadf1` ran alternately under the latter's bench, as release builds with the data in memory, on 8 cores of a 32-core AMD EPYC virtual machine. Another cluster ran on the other 24.
@@ -95,3 +98,11 @@ The price shows at one site. This is the reference load for 25 s, with 4 s proof
 | An edit's answer, p99, ms | 21; 21; 20 | 27; 29; 29 |
 | Worst p99 over the floor, s | 0.06; 0.06; 0.05 | 0.04; 0.05; 0.05 |
 | The ledger's CPU, s | 37; 38; 32 | 41; 41; 45 |
+
+## Not met: half of the machine's highest rate
+
+`workloads/faults/aimed-edits-with-a-site-lost.toml` offers 30,000 a second with half of the harmful edits aimed, and cuts the leaders' site off for a minute. It ran on the other 24 cores, with its last phase cut to 12 s.
+Of about 2.76 million sends, release 0.5.0 finalized 1.13, 1.11 and 1.13 million, and `f71eadf1` 1.10, 1.02 and 1.07 million. The rest were refused or turned away.
+My time limit ended all six runs before their reports and checks, so they do not say in which phase, or why. I had not rehearsed the file at that size.
+
+Both releases lose the same, so wrong predictions are unlikely to be the cause. At a fifteenth of the size, on four busy cores and with a cut of 14 s, nobody was turned away, and the worst p99 was 1.6 s over the floor.
