@@ -22,7 +22,7 @@ JSON
 
   (cd "$data" && exec weed server -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false \
     -master.volumeSizeLimitMB=64 -master.port="${ports[0]}" -master.port.grpc="${ports[1]}" \
-    -volume.max=64 -volume.port="${ports[2]}" -volume.port.grpc="${ports[3]}" \
+    -volume.max="${S3_VOLUMES:-64}" -volume.port="${ports[2]}" -volume.port.grpc="${ports[3]}" \
     -filer.port="${ports[4]}" -filer.port.grpc="${ports[5]}" \
     -s3 -s3.config=s3.json -s3.port="${ports[6]}" -s3.port.grpc="${ports[7]}" -s3.port.iceberg=0 \
     >weed.log 2>&1) &

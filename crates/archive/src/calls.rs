@@ -62,6 +62,11 @@ impl Archive {
         self.bounded(&|bounds| bounds.is_apart = true)
     }
 
+    /// The same, with calls that wait for none of this one's.
+    pub fn with_own_turns(&self) -> Self {
+        self.clone().bounded(&|bounds| bounds.turns = Semaphore::new(CALLS_AT_ONCE).into())
+    }
+
     /// Repeats each call for up to two minutes while the store is unavailable. This is for commands,
     /// which throttling must not end. A node has loops of its own, which report the failure meanwhile.
     pub fn insisting(&self) -> Self {

@@ -149,6 +149,11 @@ impl Store {
         self.tables.iter().map(Keyspace::disk_space).chain(segments).sum()
     }
 
+    /// What one table's files take, unless it is segmented.
+    pub fn table_bytes(&self, table: usize) -> u64 {
+        self.tables[table].disk_space()
+    }
+
     /// The memory of the blocks that have been read and kept.
     pub fn cached_bytes(&self) -> u64 {
         self.db.cache_size()

@@ -1,4 +1,4 @@
-//! Frees the room of a table whose rows have all been deleted.
+//! Frees the room of a table whose rows have been deleted.
 //!
 //! No write comes to such a table, so no compaction does. One is not enough either. fjall keeps a
 //! deleted row while a snapshot may see it, and a replaced file while one may list it, and it looks
@@ -17,6 +17,19 @@ const ROUNDS: u32 = 14;
 const LAST_ROUNDS: u32 = 2;
 
 impl Store {
+    /// Frees what it can of a table that is still in use, and returns within a few compactions.
+    pub fn compact(&self, table: usize) -> Result<(), Error> {
+        let (table, written) = (&self.tables[table], &self.batch_marks.record);
+        for _ in 0..LAST_ROUNDS {
+            if table.disk_space() >= SMALL_BYTES {
+                std::thread::sleep(FIRST_PAUSE);
+                [table, written].into_iter().try_for_each(|it| it.rotate_memtable_and_wait())?;
+                table.major_compact()?;
+            }
+        }
+        Ok(())
+    }
+
     /// The work of freeing an emptied table, unless it is small. It needs batches to go on meanwhile.
     pub fn reclaim(&self, table: usize) -> Option<impl FnOnce() -> Result<(), Error> + use<>> {
         let (table, written) = (self.tables[table].clone(), self.batch_marks.record.clone());

@@ -146,6 +146,8 @@ impl Report {
             unrestorable: !unarchived.is_empty()
                 || [
                     "archiveTailProblem",
+                    "coldProblem",
+                    "coldArchiveProblem",
                     "epochProblem",
                     "leaseProblem",
                     "historyDamaged",

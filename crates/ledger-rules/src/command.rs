@@ -13,7 +13,9 @@ use kestrel_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Admitted, CarryOver, Ledger, LostDeadlines, OldRows, Screened, Write, Written, v1};
+use super::{
+    Admitted, CarryOver, Ledger, LostDeadlines, NewRun, OldRows, Screened, Write, Written, v1,
+};
 
 /// A command as it is stored, under the version of the rules that apply it.
 ///
@@ -86,6 +88,7 @@ pub enum Command {
         builder: String,
         call: Box<Extensible<ContinueHolds>>,
     },
+    AddRun(Extensible<NewRun>),
 }
 
 /// Here and in [`Suspension`], `participant` is the one that the topology lists for the calling verifier.
@@ -171,6 +174,10 @@ impl Ledger {
             }
             Command::CarryDeadlinesOver(lost) => {
                 self.carry_deadlines_over(&lost, tables);
+                Reply::Nothing
+            }
+            Command::AddRun(new) => {
+                self.add_run(&new, tables);
                 Reply::Nothing
             }
             Command::ProvingLate => {

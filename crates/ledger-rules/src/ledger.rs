@@ -145,6 +145,7 @@ impl Machine for Ledger {
     const ADDED_TABLES: usize = tables::ADDED;
     const SEGMENTED: &'static [Table] = &[kestrel_machine::SEGMENTS];
     const UNORDERED: &'static [Table] = tables::UNORDERED;
+    const COLD: &'static [Table] = tables::COLD;
     const READ_AT_LOAD: &'static [Table] = &[tables::OPEN];
 
     fn load(genesis_config: &Arc<GenesisConfig>, tables: &dyn ReadTables) -> Self {

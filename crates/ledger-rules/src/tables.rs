@@ -63,5 +63,8 @@ pub const ADDED: usize = 7;
 
 pub const UNORDERED: &[Table] = &[OPEN, ENDED, SETTLED, COMMANDS, DIGESTS, CLOSED];
 
+/// The tables that grow with the chain's age.
+pub const COLD: &[Table] = &[PROPOSALS, FINGERPRINTS, CLOSED, NUMBERED, DIGESTS];
+
 /// The lowest key of any table, for reading all of one.
 pub const FIRST_KEY: &[u8] = &[0];

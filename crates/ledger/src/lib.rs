@@ -26,6 +26,7 @@
 mod api;
 pub mod backup;
 mod calls;
+mod cold;
 mod extending;
 mod feed;
 mod node;

@@ -63,10 +63,11 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         if let Some((archive, window)) = uploads.filter(|_| !node.is_drill()) {
             let epoch = backup::hold_epoch(&node, &replica);
             let backing_up = backup::keep_current(&node, &replica, archive.clone());
+            let freezing = crate::cold::lead(&node, &replica, archive.with_own_turns());
             let (node, replica) = (node.clone(), replica.clone());
             join(
                 Retention { owner: LedgerOwner, node, replica, archive, window }.run(),
-                join(backing_up, epoch),
+                join(join(backing_up, freezing), epoch),
             )
             .await;
         }

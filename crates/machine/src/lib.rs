@@ -7,6 +7,7 @@
 
 pub mod index;
 mod machine;
+pub mod runs;
 mod segment_file;
 pub mod segments;
 mod tables;

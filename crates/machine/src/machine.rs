@@ -38,6 +38,10 @@ pub trait Machine: Sized + Send + Sync + 'static {
     /// in the Raft log's file, and not written again. So put the bulk of such a command last.
     const SEGMENTED: &'static [Table] = &[];
 
+    /// Those whose rows are never replaced or deleted, and are read only by key. The old ones may move
+    /// to [runs](crate::runs). A replica's view of one may show later rows.
+    const COLD: &'static [Table] = &[];
+
     /// Rebuilds the machine from a checkpoint, at start and after a snapshot arrives. The tables
     /// are empty if nothing was ever applied.
     fn load(config: &Self::Config, tables: &dyn ReadTables) -> Self;

@@ -218,6 +218,8 @@ impl Health {
     /// | `outOfReach` | any | the leaders, as it last knew them, that do not answer it, each with its role |
     /// | `falseSources` | any | the nodes that it has caught sending false data, each with what they did |
     /// | `olderLedger`, `olderLog` | builder, verifier, rpc | why it refuses that group, whose generation is lower |
+    /// | `coldRuns`, `coldRunsToFetch` | ledger | how many runs of old rows it reads, and how many of those its disk lacks in part |
+    /// | `coldProblem`, `coldArchiveProblem` | ledger | why it cannot fetch or read those runs; why the leader cannot store them |
     /// | `archiveProblem` | log, ledger, rpc | why it can archive or drop no more, or what damage it has found |
     /// | `snapshotProblem` | log | why it has failed to archive the state, several times in a row |
     /// | `hasArchive` | log, ledger | true if its config names an archive |

@@ -141,6 +141,8 @@ pub fn refusals(nodes: &[NodeReport]) -> Vec<String> {
             "olderLog",
             "archiveProblem",
             "archiveTailProblem",
+            "coldProblem",
+            "coldArchiveProblem",
             "epochProblem",
             "votersProblem",
             "snapshotProblem",

@@ -130,6 +130,8 @@ pub enum Fork {
     /// Edits and expiries wait until a builder has [named](crate::notices) their place in the hold list.
     /// Before, they applied at once, and paused after a few wrong predictions.
     Notices,
+    /// Harrowgate lists runs: files in the archive that hold the old rows of the tables which only grow.
+    ColdTables,
     /// A chain can have [deadlines](crate::deadline), and a transaction can sign a time by which the
     /// log must accept it.
     Deadlines,
@@ -193,6 +195,7 @@ impl Fork {
             Self::EveryChainHolds => 6,
             Self::Rejoining | Self::OwnKeys => 6,
             Self::Deadlines | Self::AcceptanceIsKept => 6,
+            Self::ColdTables => 6,
         }
     }
 }

@@ -10,6 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
+use kestrel_cold::ColdTables;
 use kestrel_net::unix_ms;
 use openraft::{
     EntryPayload, RaftLogReader, RaftSnapshotBuilder, Snapshot, SnapshotMeta,
@@ -130,6 +131,8 @@ pub struct Applier<M: Machine> {
     pub applied: watch::Sender<Applied>,
     /// When `applied` last changed.
     pub applied_at: Mutex<Instant>,
+    /// Those of `state`, for whoever must not wait while an entry waits for them.
+    pub cold: Mutex<Arc<ColdTables>>,
     pub folder: Folder,
     pub clock: Clock,
     config: M::Config,
@@ -150,6 +153,7 @@ impl<M: Machine> Applier<M> {
         if index < log.vouched_for() {
             return Err(Fatal::damaged(disk.path(), "it has lost a checkpoint that it had synced"));
         }
+        let cold = Mutex::new(disk.cold.clone());
         let state = State::load(&config, disk);
         let applied = watch::Sender::new(Applied::from(&state.at));
         let writer = Mutex::new(Writer::new(state.at.clone(), None));
@@ -158,7 +162,7 @@ impl<M: Machine> Applier<M> {
         quorum.applied(&state.at, &[]);
         let clock = Clock::open(&folder.clock(), last_ms)?;
         let (state, applied_at) = (RwLock::new(state), Mutex::new(Instant::now()));
-        Ok(Self { state, applied, applied_at, folder, clock, config, writer, log, quorum })
+        Ok(Self { state, applied, applied_at, cold, folder, clock, config, writer, log, quorum })
     }
 
     pub fn log(&self) -> Log {
@@ -340,6 +344,7 @@ impl<M: Machine> Applier<M> {
         let mut writer = self.writer.lock();
         writer.finish();
         self.folder.select(&disk).unwrap_or_else(|fatal| fatal.stop());
+        *self.cold.lock() = disk.cold.clone();
         let state = State::load(&self.config, disk);
         let applied = Applied::from(&state.at);
         // Whoever has seen the copy's history named must not read the replaced state afterwards.

@@ -79,7 +79,7 @@ pub use error::{Error, Fatal};
 pub use identity::{BackupId, FolderState, Identity};
 pub use kestrel_machine::{
     Machine, MemoryTables, ReadTables, Rows, Table, Tables, decode, encode, parse_segment,
-    push_segment_row, segment_key,
+    push_segment_row, runs, segment_key,
 };
 pub use permit::{Moment, Permit};
 pub use queue::MAX_COMMAND_BYTES;

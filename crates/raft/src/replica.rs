@@ -159,6 +159,10 @@ impl<M: Machine> Replica<M> {
         }
     }
 
+    pub fn cold(&self) -> Arc<kestrel_cold::ColdTables> {
+        self.0.applier.cold.lock().clone()
+    }
+
     /// The tables on disk, once they have entry `index`.
     pub(crate) async fn disk_with(&self, index: u64) -> Result<Arc<Disk>, Error> {
         self.until(|applied| applied.index >= index).await?;

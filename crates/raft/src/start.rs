@@ -83,6 +83,9 @@ impl<M: Machine> Replica<M> {
     ) -> Result<Self, Fatal> {
         node.health.alarm().map_or(Ok(()), |alarm| Err(Fatal::Alarm(alarm)))?;
         let folder = Folder::of::<M>(&node.data_dir);
+        if !M::COLD.is_empty() {
+            kestrel_cold::Remote::join(node, &folder.runs).map_err(Fatal::raft)?;
+        }
         let witness = Witness::serve(node);
         let operators_clock = clock::hear_operator(&node.net);
         let identity = identity::establish(node, &folder).await?;
@@ -96,6 +99,11 @@ impl<M: Machine> Replica<M> {
         let opened = order::serve(node, identity, elections.clone(), holds.as_ref());
         let quorum = QuorumTracker::new(id, BootId(rand::random()));
         let (log, applier) = open(node, identity, folder, config, quorum.clone()).await?;
+        if !M::COLD.is_empty() {
+            let (applier, health) = (applier.clone(), node.health.clone());
+            let cold = move || applier.cold.lock().clone();
+            node.net.spawn(async move { kestrel_cold::keep(cold, &health).await });
+        }
         if applier.folder.is_forced()? {
             bootstrap::vote_for_jump(log.clone(), &applier).await?;
         }

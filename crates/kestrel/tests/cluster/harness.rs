@@ -259,7 +259,7 @@ impl Devnet {
 
     /// Starts a node that was killed, without waiting for it.
     pub fn restart(&mut self, name: &str) {
-        let child = self.parent_pipe.spawn(KESTREL.as_ref(), "node", self.node(name)).unwrap();
+        let child = self.parent_pipe.spawn(program().as_ref(), "node", self.node(name)).unwrap();
         self.restarted.insert(name.to_owned(), child);
     }
 

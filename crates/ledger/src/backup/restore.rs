@@ -5,14 +5,17 @@ use std::{collections::VecDeque, path::Path, sync::Arc};
 use anyhow::ensure;
 use futures::TryStreamExt;
 use kestrel_archive::{Archive, Error};
+use kestrel_cold::{Remote, find_loss};
 use kestrel_net::blocking;
 use kestrel_protocol::{Genesis, Position, Proposal, Role};
 use kestrel_raft::{
     Bytes, Machine, MemoryTables, Table, Tables,
     admin::{Contents, Origin, Place, Replay},
+    runs,
 };
 use kestrel_retention::{Segment, epochs::Jump, newest_before};
 use parking_lot::Mutex;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     commits::{Commits, Link},
@@ -107,6 +110,9 @@ impl Source {
             Ok(whole) => whole,
             Err(damage) => return Ok(Err(damage)),
         };
+        if let Some(loss) = find_loss(archive, &runs::read(ROOT, &contents.tables)).await? {
+            return Ok(Err(format!("{} needs a run of old rows, but {loss}", snapshot.name)));
+        }
         let (ledger, mut at) = (Ledger::load(&config(genesis)?, &contents.tables), contents.place);
         let (mut summary, mut commits) =
             (Summary::of_ledger(&ledger, at, picker), Commits::after(&ledger));
@@ -187,9 +193,13 @@ impl Source {
         let origin = Origin { role: Role::Ledger, genesis: config.genesis_hash() };
         let (input, source) = (self.snapshot.open(&self.holder).await?, self.snapshot.name);
         let (name, data_dir) = (name.to_owned(), data_dir.to_owned());
-        let begin =
-            move || Replay::begin(&config, (input, source.as_ref()), origin, (&name, &data_dir));
+        let remote = Remote::archive(archive.clone());
+        let begin = move || {
+            Replay::begin((&config, remote), (input, source.as_ref()), origin, (&name, &data_dir))
+        };
         let mut replay: Replay<Ledger> = blocking(begin).await?;
+        // The entries need a few of them, and the restored ledger all. It fetches what this leaves.
+        let _filters = AbortOnDropHandle::new(tokio::spawn(replay.cold().fetch_filters()));
         let mut fetched = Piece::fetch_each(archive, self.pieces);
         while let Some((_, Ok(entries))) = fetched.try_next().await? {
             let apply = move || replay.apply(&entries, stop.index()).map(|()| replay);

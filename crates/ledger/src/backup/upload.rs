@@ -10,7 +10,7 @@ use kestrel_protocol::{
     Role,
     log::{GetLogReach, LogReach},
 };
-use kestrel_raft::{Replica, admin::Origin};
+use kestrel_raft::{Replica, admin::Origin, runs::Run};
 use kestrel_retention::{
     ASK_LIMIT, Lineage, Listener, PIECE_INTERVAL, Watch, problem, while_leading,
 };
@@ -90,13 +90,22 @@ struct Stored {
     snapshot_bytes: Option<u64>,
     /// The size of the entries since a snapshot was last begun.
     entry_bytes: u64,
+    /// The runs when this leader last began a snapshot.
+    runs: Vec<Run>,
     snapshotting: Option<AbortOnDropHandle<anyhow::Result<Snapshot>>>,
 }
 
 impl Stored {
     /// Entries go on from `last`, with nothing yet to replay them onto.
     fn uncovered(lineage: Lineage, last: u64) -> Self {
-        Self { lineage, last, snapshot_bytes: None, entry_bytes: 0, snapshotting: None }
+        Self {
+            lineage,
+            last,
+            snapshot_bytes: None,
+            entry_bytes: 0,
+            runs: Vec::new(),
+            snapshotting: None,
+        }
     }
 
     /// `None` if the archive has entries of `lineage` that the group has lost, as a majority on old
@@ -133,9 +142,11 @@ impl Stored {
         Ok(Some(Self { snapshot_bytes: Some(bytes), entry_bytes, ..uncovered }))
     }
 
-    fn needs_snapshot(&self) -> bool {
+    /// With new `runs` a snapshot is smaller, and needs only objects that the leader keeps checking.
+    fn needs_snapshot(&self, runs: Option<&Vec<Run>>) -> bool {
         let is_long = |bytes| self.entry_bytes >= LEAST_REPLAYED_BYTES.max(bytes / REPLAYED_SHARE);
-        self.snapshotting.is_none() && self.snapshot_bytes.is_none_or(is_long)
+        let has_new_runs = runs.is_some_and(|runs| *runs != self.runs);
+        self.snapshotting.is_none() && (has_new_runs || self.snapshot_bytes.is_none_or(is_long))
     }
 }
 
@@ -253,7 +264,9 @@ impl BackingUp {
             stored.snapshot_bytes = None;
             stored.snapshot_bytes = Some(task.await??.bytes);
         }
-        if stored.needs_snapshot() {
+        let runs = replica.cold().settled();
+        if stored.needs_snapshot(runs.as_ref()) {
+            stored.runs = runs.unwrap_or_default();
             let task = tokio::spawn(Snapshot::store(archive.clone(), replica.clone(), *origin));
             (stored.snapshotting, stored.entry_bytes) = (Some(AbortOnDropHandle::new(task)), 0);
         }

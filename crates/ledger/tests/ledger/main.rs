@@ -9,6 +9,7 @@ mod bad_input;
 mod blocks;
 mod builder;
 mod carrying_over;
+mod cold;
 mod commits;
 mod cutting_back;
 mod days;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use alloy_primitives::B256;
 use kestrel_ledger::rules::{
     Account, Action, Allocation, BankId, Command, CommandError, Done, Edit, Expiry, GenesisConfig,
-    Kind, Ledger, Outcome, Party, Reply, Update, Write, Written, token_hash,
+    Kind, Ledger, Migration, Outcome, Party, Reply, Update, Write, Written, token_hash,
 };
 use kestrel_protocol::{
     Amount, Answer, Genesis, HoldPoint, Leg, Params, Question, Reason, Submission,
@@ -13,7 +13,7 @@ use kestrel_protocol::{
     ledger::{FollowLedger, Verdict},
     order::RunOrder,
 };
-use kestrel_raft::{Machine, MemoryTables, Tables, segment_key};
+use kestrel_raft::{Bytes, Machine, MemoryTables, ReadTables, Rows, Table, Tables, segment_key};
 use kestrel_retention::{SEGMENTS, Step, sealed};
 
 use crate::{
@@ -88,7 +88,12 @@ impl World {
     }
 
     pub fn execute(&mut self, command: Command) -> Reply {
-        let reply = self.ledger.apply(self.now_ms, command.into(), &mut self.tables);
+        let has_moved = *self.ledger.migration() == Migration::Done;
+        let reply = self.ledger.apply(
+            self.now_ms,
+            command.into(),
+            &mut Frozen(&mut self.tables, has_moved),
+        );
         self.follow();
         reply
     }
@@ -290,4 +295,39 @@ pub fn made(done: Done) -> (B256, Allocation) {
 /// A withdrawal to birch.
 pub fn leg(reference: u64, allocation: B256, amount: Amount) -> Leg {
     blocks::withdrawal(reference, allocation, "birch", amount)
+}
+
+/// Fails a test whose command changes a row that a run may have. The flag says whether any may.
+struct Frozen<'a>(&'a mut MemoryTables, bool);
+
+impl Frozen<'_> {
+    fn check(&self, table: Table, key: &[u8], new: Option<&Bytes>) {
+        if self.1 && Ledger::COLD.contains(&table) {
+            let old = self.0.get(table, key);
+            assert!(old.is_none() || old.as_ref() == new, "a row of {table:?} has changed");
+        }
+    }
+}
+
+impl ReadTables for Frozen<'_> {
+    fn get(&self, table: Table, key: &[u8]) -> Option<Bytes> {
+        self.0.get(table, key)
+    }
+
+    fn range(&self, table: Table, from: &[u8], to: Option<&[u8]>) -> Rows<'_> {
+        assert!(!Ledger::COLD.contains(&table), "a range of {table:?} would miss its runs");
+        self.0.range(table, from, to)
+    }
+}
+
+impl Tables for Frozen<'_> {
+    fn put(&mut self, table: Table, key: &[u8], value: Bytes) {
+        self.check(table, key, Some(&value));
+        self.0.put(table, key, value);
+    }
+
+    fn delete(&mut self, table: Table, key: &[u8]) {
+        self.check(table, key, None);
+        self.0.delete(table, key);
+    }
 }

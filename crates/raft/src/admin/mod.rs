@@ -17,7 +17,7 @@ pub use bootstrap::{bootstrap, bootstrap_for_test};
 pub use error::AdminError;
 pub use halt::{GroupSurvey, Inspection, Upset};
 pub use members::{ListMembers, MemberState, Replace, Replacing};
-pub use recover::{Holding, Survivor, force_recovery, survivor};
+pub use recover::{Holding, Survivor, add_rows, force_recovery, survivor};
 pub use replay::{Entries, Export, Place, Replay};
 pub use resize::{Add, Remove};
 

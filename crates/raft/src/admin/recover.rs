@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::AdminError;
 use crate::{
-    Fatal, Identity, Machine, forced,
+    Bytes, Fatal, Identity, Machine, Table, forced,
     order::{Moment, Order},
     quorum::QuorumTracker,
     rejoin::BootId,
@@ -89,4 +89,16 @@ pub fn force_recovery<M: Machine>(data_dir: &Path) -> Result<Holding, AdminError
     }
     Alarm::clear(data_dir).map_err(|error| Fatal::io(data_dir, &error))?;
     Ok(holding)
+}
+
+/// Adds rows, in the order of their keys, to a stopped replica. Only a test that ages a chain may.
+#[doc(hidden)]
+pub fn add_rows<M: Machine>(
+    data_dir: &Path,
+    table: Table,
+    rows: impl Iterator<Item = (Bytes, Bytes)>,
+) -> Result<(), AdminError> {
+    let _lock = data_dir::lock(data_dir)?;
+    let disk = Folder::of::<M>(data_dir).open()?;
+    Ok(disk.ingest(disk.schema.place(table), rows)?)
 }

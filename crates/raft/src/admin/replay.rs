@@ -10,7 +10,9 @@ use std::{
 };
 
 use bytes::Bytes;
+use kestrel_cold::{ColdTables, Remote};
 use kestrel_disk::Snapshot;
+use kestrel_machine::runs;
 use kestrel_node::{Health, data_dir};
 use openraft::{EntryPayload, RaftLogReader};
 use serde::{Deserialize, Serialize};
@@ -179,15 +181,16 @@ pub struct Replay<M: Machine> {
 
 impl<M: Machine> Replay<M> {
     /// Starts from what [`Export::write`] wrote, in the empty `data_dir` of the node `name`.
-    /// Errors call the input `source`.
+    /// Errors call the input `source`. It gets old rows from `remote` as it needs them.
     pub fn begin(
-        config: &M::Config,
+        (config, remote): (&M::Config, Remote),
         (input, source): (impl Read, &Path),
         origin: Origin,
         (name, data_dir): (&str, &Path),
     ) -> Result<Self, AdminError> {
         check_unused::<M>(data_dir)?;
         let folder = Folder::of::<M>(data_dir);
+        folder.runs.fetch_from(remote);
         let mut file = Reader::new(input, source, folder.schema, origin)?;
         let (_claim, _) =
             data_dir::claim(data_dir, origin.genesis, &Health::new(name, origin.role))?;
@@ -225,7 +228,17 @@ impl<M: Machine> Replay<M> {
                 self.checkpoint()?;
             }
         }
-        Ok(())
+        self.check()
+    }
+
+    pub fn cold(&self) -> &ColdTables {
+        &self.tables.disk().cold
+    }
+
+    /// Fails if an old row could not be read, after which neither the machine nor its answers are right.
+    pub fn check(&self) -> Result<(), Fatal> {
+        let path = self.folder.path.clone();
+        self.cold().problem().map_or(Ok(()), |cause| Err(Fatal::Disk { path, cause }))
     }
 
     fn checkpoint(&mut self) -> Result<(), Fatal> {
@@ -241,7 +254,12 @@ impl<M: Machine> Replay<M> {
 
     /// Makes the folder one that was restored from the backup `id`.
     pub fn finish(mut self, id: BackupId) -> Result<(), Fatal> {
-        self.checkpoint()?;
+        // The rows of any later run are hot here, so the restored group need not depend on that.
+        match self.cold().served_row() {
+            Some(row) => self.tables.put(M::TABLES[0], runs::KEY, row),
+            None => self.tables.delete(M::TABLES[0], runs::KEY),
+        }
+        self.checkpoint().and_then(|()| self.check())?;
         self.folder.select_restored(self.tables.disk(), id, self.origin.genesis)
     }
 }

@@ -242,7 +242,9 @@ impl Fetcher {
         let blank = blank.take().expect("the attempt has made one");
         let bytes: u64 = listing.files().map(|file| file.bytes).sum();
         let disk = self.on_disk(move |this| {
-            blank.fill(&listing, &this.pool).inspect_err(|_| drop(this.pool.clear()))
+            blank
+                .fill(&listing, &this.pool, &this.folder.runs)
+                .inspect_err(|_| drop(this.pool.clear()))
         });
         let disk = disk.await?;
         let (source, took) = (source.name(), started.elapsed());

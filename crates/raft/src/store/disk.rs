@@ -3,10 +3,14 @@
 use std::{
     ops::Bound,
     path::{Path, PathBuf},
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use bytes::Bytes;
+use kestrel_cold::{ColdTables, Places, RunFolder};
 use kestrel_disk::{
     Blank, Error, FileSnapshot, Files, Listing, Pool, Slice, Snapshot, Store, Table,
 };
@@ -66,7 +70,8 @@ pub enum Chunk {
 }
 
 pub struct Disk {
-    store: Store,
+    store: Arc<Store>,
+    pub cold: Arc<ColdTables>,
     pub schema: Schema,
     sweep: Sweep,
     // Last, so that the files are closed before they are deleted.
@@ -121,32 +126,40 @@ impl BlankDisk {
         Ok(Self { store, schema, home })
     }
 
-    pub fn fill(self, listing: &Listing, pool: &Pool) -> Result<Disk, Error> {
+    pub fn fill(
+        self,
+        listing: &Listing,
+        pool: &Pool,
+        runs: &Arc<RunFolder>,
+    ) -> Result<Disk, Error> {
         let Self { store, schema, home } = self;
-        Ok(Disk {
-            store: store.fill(listing, pool, CACHE_BYTES)?,
-            schema,
-            sweep: Sweep::default(),
-            home,
-        })
+        Disk::of(store.fill(listing, pool, CACHE_BYTES), (schema, runs), home)
     }
 }
 
 impl Disk {
-    pub fn open(path: PathBuf, schema: Schema) -> Result<Self, Fatal> {
+    pub fn open(path: PathBuf, schema: Schema, runs: &Arc<RunFolder>) -> Result<Self, Fatal> {
         let store = Store::open(&path, &layout(schema), CACHE_BYTES);
-        Self::of(store, schema, Home { path, keep: true.into() })
+        let home = Home { path: path.clone(), keep: true.into() };
+        Self::of(store, (schema, runs), home).map_err(|error| fatal(&path, error))
     }
 
     /// Empty tables at an unused path, which are deleted when dropped unless they are kept.
-    pub fn create(path: PathBuf, schema: Schema) -> Result<Self, Fatal> {
+    pub fn create(path: PathBuf, schema: Schema, runs: &Arc<RunFolder>) -> Result<Self, Fatal> {
         let store = Store::create(&path, &layout(schema), CACHE_BYTES);
-        Self::of(store, schema, Home { path, keep: false.into() })
+        let home = Home { path: path.clone(), keep: false.into() };
+        Self::of(store, (schema, runs), home).map_err(|error| fatal(&path, error))
     }
 
-    fn of(store: Result<Store, Error>, schema: Schema, home: Home) -> Result<Self, Fatal> {
-        let store = store.map_err(|error| fatal(&home.path, error))?;
-        Ok(Self { store, schema, sweep: Sweep::default(), home })
+    fn of(
+        store: Result<Store, Error>,
+        (schema, runs): (Schema, &Arc<RunFolder>),
+        home: Home,
+    ) -> Result<Self, Error> {
+        let cold = schema.cold.iter().map(|table| (*table, schema.place(*table))).collect();
+        let (store, places) = (Arc::new(store?), Places { cold, list: 0, own: schema.own_place() });
+        let cold = ColdTables::open(store.clone(), runs.clone(), places).map_err(Error::Io)?.into();
+        Ok(Self { store, cold, schema, sweep: Sweep::default(), home })
     }
 
     pub fn path(&self) -> &Path {
@@ -280,7 +293,8 @@ impl Disk {
     }
 
     /// Hands `sink` a copy of the checkpoint `at`, until it returns an error. If a row cannot be read,
-    /// the copy breaks off before its end. One table may start `partly`, at some key.
+    /// the copy breaks off before its end. A copy that is `partly` in the archive already has one table
+    /// from some key on, and only the list of the runs.
     pub fn export<E>(
         &self,
         at: &Snapshot,
@@ -291,7 +305,11 @@ impl Disk {
             let from = partly.filter(|(place, _)| *place == table);
             let from = from.map_or(Bound::Unbounded, |(_, key)| Bound::Included(key));
             let (mut rows, mut bytes) = (Vec::new(), 0);
-            for row in self.store.rows(at, table, (from, Bound::Unbounded)) {
+            let stored = match partly {
+                Some(_) => self.store.rows(at, table, (from, Bound::Unbounded)),
+                None => self.cold.thawed(at, table),
+            };
+            for row in stored {
                 let row = self.or_decline(row);
                 let row = row.inspect_err(|error| tracing::warn!(%error, "a backup breaks off"));
                 let Ok((key, value)) = row else { return Ok(()) };
@@ -309,6 +327,15 @@ impl Disk {
         sink(Chunk::End(self.checkpoint(at)))
     }
 
+    pub fn ingest(
+        &self,
+        table: usize,
+        rows: impl Iterator<Item = (Bytes, Bytes)>,
+    ) -> Result<(), Fatal> {
+        let rows = rows.map(|(key, value)| (Slice::new(&key), Some(Slice::new(&value))));
+        self.store.ingest(table, rows).map_err(|error| fatal(self.path(), error))
+    }
+
     /// Fills empty tables from a copy. `None` if the copy breaks off before its end.
     pub fn import(&self, chunks: impl Iterator<Item = Chunk>) -> Result<Option<Checkpoint>, Fatal> {
         let mut chunks = chunks.peekable();
@@ -319,12 +346,11 @@ impl Disk {
                 Chunk::Rows { rows, .. } => Some(rows),
                 Chunk::End(_) => None,
             });
-            let rows =
-                rows.flatten().map(|(key, value)| (Slice::new(&key), Some(Slice::new(&value))));
-            self.store.ingest(index, rows).map_err(|error| fatal(self.path(), error))?;
+            self.ingest(index, rows.flatten())?;
         }
         let Some(Chunk::End(checkpoint)) = chunks.next() else { return Ok(None) };
         self.write(&Layer::default(), &checkpoint, None)?;
+        self.cold.load().map_err(|error| Fatal::io(self.path(), &error))?;
         Ok(Some(checkpoint))
     }
 }

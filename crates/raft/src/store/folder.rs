@@ -12,8 +12,10 @@ use std::{
     fs,
     io::{self, ErrorKind},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
+use kestrel_cold::RunFolder;
 use kestrel_net::{
     checked,
     files::{self, Access},
@@ -44,6 +46,7 @@ pub struct Schema {
     pub added_tables: usize,
     pub append_only: &'static [Table],
     pub segmented: &'static [Table],
+    pub cold: &'static [Table],
 }
 
 impl Schema {
@@ -55,6 +58,7 @@ impl Schema {
             added_tables: M::ADDED_TABLES,
             append_only: M::APPEND_ONLY,
             segmented: M::SEGMENTED,
+            cold: M::COLD,
         }
     }
 
@@ -123,11 +127,16 @@ struct FolderHeader {
 pub struct Folder {
     pub path: PathBuf,
     pub schema: Schema,
+    pub runs: Arc<RunFolder>,
 }
 
 impl Folder {
     pub fn of<M: Machine>(data_dir: &Path) -> Self {
-        Self { path: data_dir.join("raft"), schema: Schema::of::<M>() }
+        Self {
+            path: data_dir.join("raft"),
+            schema: Schema::of::<M>(),
+            runs: RunFolder::in_data_dir(data_dir),
+        }
     }
 
     pub fn wal(&self) -> PathBuf {
@@ -162,7 +171,7 @@ impl Folder {
                 if !path.is_dir() {
                     return Err(Fatal::damaged(&path, "the folder is missing"));
                 }
-                Disk::open(path, self.schema)?
+                Disk::open(path, self.schema, &self.runs)?
             }
             None => {
                 let disk = self.stage()?;
@@ -177,7 +186,7 @@ impl Folder {
 
     /// Empty tables, which are deleted when dropped unless they have been selected.
     pub fn stage(&self) -> Result<Disk, Fatal> {
-        Disk::create(self.new_tables(), self.schema)
+        Disk::create(self.new_tables(), self.schema, &self.runs)
     }
 
     /// Makes `disk` the tables that the next start opens, in one step.
@@ -259,7 +268,7 @@ impl Folder {
         let header =
             self.read_header()?.ok_or_else(|| Fatal::damaged(&self.path, "no manifest"))?;
         // If this process is killed, the next start deletes whatever has such a name.
-        let twin = Self { path: self.new_tables(), schema: self.schema };
+        let twin = Self { path: self.new_tables(), ..self.clone() };
         let link = |name| link_all(&self.path.join(name), &twin.path.join(name));
         let linked = fs::create_dir(&twin.path)
             .and_then(|()| [HEADER, WAL, &header.tables].into_iter().try_for_each(link));

@@ -116,7 +116,8 @@ impl ReadTables for View {
             Some(staged) => staged.get(key),
             None => self.open.get(table, key).or_else(|| self.sealed.get(table, key)).cloned(),
         };
-        write.unwrap_or_else(|| self.disk.get(&self.at, table, key)).map(Bytes::from_owner)
+        let hot = write.unwrap_or_else(|| self.disk.get(&self.at, table, key));
+        hot.map(Bytes::from_owner).or_else(|| self.disk.cold.get(table, key))
     }
 
     fn range(&self, table: Table, from: &[u8], to: Option<&[u8]>) -> Rows<'_> {

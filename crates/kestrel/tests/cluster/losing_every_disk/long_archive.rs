@@ -12,6 +12,8 @@
 //! | `KESTREL_RESTORES` | How often the chain is restored from its manifests |
 //! | `KESTREL_CALLS` | A URL that says what calls the bucket has had since it was last asked |
 
+mod ageing;
+
 use std::{fs, time::Instant};
 
 use alloy_primitives::Address;

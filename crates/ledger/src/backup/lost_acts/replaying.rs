@@ -10,6 +10,7 @@ use std::{
 use anyhow::ensure;
 use futures::TryStreamExt;
 use kestrel_archive::Archive;
+use kestrel_cold::Remote;
 use kestrel_net::blocking;
 use kestrel_node::Node;
 use kestrel_protocol::Fork;
@@ -102,7 +103,9 @@ impl Replayer {
         let finished = copy.clone();
         let (reached, mut record) = blocking(move || finished.lock().finish(&open)).await;
         let edits = compare_edits(&copy, own, archive).await;
-        blocking(move || drop(copy)).await;
+        if let Err(problem) = blocking(move || copy.lock().replay.check()).await {
+            return Ok(Err(problem.into()));
+        }
         record.edits = Some(edits?);
         early_tokens.retain(|hash, _| !record.tokens.contains_key(hash));
         record.retired.extend(early_tokens);
@@ -117,10 +120,11 @@ impl Replayer {
         let scratch = Scratch(self.folder.clone().lock_owned().await);
         let (input, snapshot) = (snapshot.open(archive).await?, snapshot.clone());
         let (config, origin) = (self.config.clone(), self.origin);
+        let remote = Remote::archive(archive.clone());
         let begin = move || {
             check_room(&scratch.0, snapshot.bytes.saturating_mul(BYTES_PER_SNAPSHOT_BYTE))?;
             let input = (input, snapshot.name.as_ref());
-            let replay = Replay::begin(&config, input, origin, (FOLDER, &scratch.0))?;
+            let replay = Replay::begin((&config, remote), input, origin, (FOLDER, &scratch.0))?;
             anyhow::Ok(Replaying { replay, scratch })
         };
         match blocking(begin).await {

@@ -1,5 +1,6 @@
 use std::path::Path;
 
+use kestrel_cold::RunFolder;
 use kestrel_disk::{FileSnapshot, Files, Pool};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
@@ -24,7 +25,9 @@ fn open(path: &Path, unordered: &[Table]) -> LiveTables {
             added_tables: 0,
             append_only: &[],
             segmented: &[],
+            cold: &[],
         },
+        &RunFolder::in_data_dir(path),
     )
     .unwrap();
     LiveTables::new(Arc::new(disk), unordered, &[])
@@ -149,10 +152,11 @@ fn copy(snapshot: &FileSnapshot, home: &Path) -> Disk {
             added_tables: 0,
             append_only: &[],
             segmented: &[],
+            cold: &[],
         },
     )
     .unwrap();
-    blank.fill(&snapshot.listing, &pool).unwrap()
+    blank.fill(&snapshot.listing, &pool, &RunFolder::in_data_dir(home)).unwrap()
 }
 
 #[test]

@@ -1,0 +1,213 @@
+//! One run on this disk. Its file has a hole for each object that has not been fetched yet.
+
+use std::{
+    collections::HashSet,
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use kestrel_machine::{
+    decode,
+    runs::{Object, Run},
+};
+use kestrel_net::blocking;
+use parking_lot::Mutex;
+
+use crate::{
+    folder::{Shared, check_room},
+    format::{CHECKSUM_BYTES, Outline, Span},
+};
+
+/// Half of the calls that an archive takes at once, so that a read which waits gets a turn.
+pub(crate) const OBJECTS_AT_ONCE: usize = 4;
+/// The extension of an empty file which says that every object has been written and synced.
+const WHOLE: &str = "whole";
+
+pub struct RunFile {
+    pub run: Run,
+    file: File,
+    path: PathBuf,
+    shared: Arc<Shared>,
+    outline: OnceLock<Outline>,
+    is_whole: AtomicBool,
+    /// The offsets of the objects that this process has seen in the file, until that is whole.
+    seen: Mutex<HashSet<u64>>,
+    /// Many reads may lack one object, and only the first fetches it.
+    fetching: [tokio::sync::Mutex<()>; 64],
+}
+
+pub(crate) fn is_object(object: Object, bytes: &[u8]) -> bool {
+    blake3::hash(bytes) == object.hash
+}
+
+impl RunFile {
+    pub(crate) fn open(path: &Path, run: Run, shared: Arc<Shared>) -> io::Result<Self> {
+        let file =
+            File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        let marker = path.with_extension(WHOLE);
+        if file.metadata()?.len() != run.bytes() {
+            fs::remove_file(&marker).ok();
+            file.set_len(run.bytes())?;
+        }
+        Ok(Self {
+            run,
+            file,
+            path: path.into(),
+            shared,
+            outline: OnceLock::new(),
+            is_whole: marker.try_exists()?.into(),
+            seen: Mutex::default(),
+            fetching: std::array::from_fn(|_| Default::default()),
+        })
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.is_whole.load(SeqCst)
+    }
+
+    pub(crate) fn mark_whole(&self) -> io::Result<()> {
+        self.file.sync_all()?;
+        File::create(self.path.with_extension(WHOLE))?;
+        File::open(self.path.with_file_name("."))?.sync_all()?;
+        self.is_whole.store(true, SeqCst);
+        *self.seen.lock() = HashSet::new();
+        Ok(())
+    }
+
+    fn read_at(&self, offset: u64, len: u32) -> Option<Bytes> {
+        let mut bytes = vec![0; len as usize];
+        self.file.read_exact_at(&mut bytes, offset).ok().map(|()| bytes.into())
+    }
+
+    /// Some blocks, unchecked. If they end in a hole, they are not read.
+    pub(crate) fn read_if_written(&self, offset: u64, len: u32) -> Option<Bytes> {
+        let last = offset.checked_add(len.into())?.checked_sub(CHECKSUM_BYTES as u64)?;
+        let checksum = self.read_at(last, CHECKSUM_BYTES as u32)?;
+        checksum.iter().any(|byte| *byte != 0).then(|| self.read_at(offset, len))?
+    }
+
+    fn read_object(&self, object: Object) -> Option<Bytes> {
+        self.read_if_written(object.offset, object.len).filter(|it| is_object(object, it))
+    }
+
+    /// From this disk if that has it whole. Otherwise it is fetched, and written there.
+    pub(crate) async fn object(self: &Arc<Self>, object: Object) -> io::Result<Bytes> {
+        let _turn = self.fetching[usize::from(object.hash[0]) % self.fetching.len()].lock().await;
+        let this = self.clone();
+        if let Some(bytes) = blocking(move || this.read_object(object)).await {
+            return Ok(bytes);
+        }
+        if self.is_whole() {
+            tracing::warn!(path = %self.path.display(), object.offset, "a run is damaged on this disk");
+        }
+        let (this, bytes) =
+            (self.clone(), self.shared.remote()?.object(self.run.id, object).await?);
+        let write = move || {
+            check_room(&this.file, bytes.len() as u64)?;
+            this.file.write_all_at(&bytes, object.offset)?;
+            this.file.sync_data().map(|()| bytes)
+        };
+        blocking(write).await
+    }
+
+    pub(crate) async fn fetch_outline(self: &Arc<Self>) -> io::Result<&Outline> {
+        if let Some(outline) = self.outline.get() {
+            return Ok(outline);
+        }
+        let (this, object) = (self.clone(), self.object(self.run.outline).await?);
+        blocking(move || _ = this.keep_outline(&object)).await;
+        Ok(self.outline.wait())
+    }
+
+    fn keep_outline(&self, object: &[u8]) -> &Outline {
+        self.outline.get_or_init(|| decode(&object[..object.len() - CHECKSUM_BYTES]))
+    }
+
+    /// All its objects, in the order of the file.
+    pub(crate) async fn objects(self: &Arc<Self>) -> io::Result<Vec<Object>> {
+        let mut objects = self.fetch_outline().await?.objects.clone();
+        objects.push(self.run.outline);
+        objects.sort_unstable_by_key(|it| it.offset);
+        Ok(objects)
+    }
+
+    /// It may block.
+    pub(crate) fn outline(self: &Arc<Self>) -> io::Result<&Outline> {
+        if let Some(outline) = self.outline.get() {
+            return Ok(outline);
+        }
+        let (this, Object { offset, len, .. }) = (self.clone(), self.run.outline);
+        let object = match self.read_object(self.run.outline) {
+            Some(object) => object,
+            None => self.shared.remote()?.wait(async move {
+                let check = |bytes: Bytes| Some(bytes).filter(|it| is_object(this.run.outline, it));
+                match this.shared.remote()?.block(this.run.id, (offset, len), check).await {
+                    Some(object) => Ok(object),
+                    None => this.object(this.run.outline).await,
+                }
+            })?,
+        };
+        Ok(self.keep_outline(&object))
+    }
+
+    /// A block's content. It may block.
+    pub(crate) fn block(self: &Arc<Self>, span: Span) -> io::Result<Bytes> {
+        let (id, object) = (self.run.id, self.outline()?.objects[span.object as usize]);
+        let (offset, check) =
+            (object.offset + u64::from(span.offset), move |it| span.check(id, it));
+        if let Some(content) = self.read_at(offset, span.len).and_then(check) {
+            return Ok(content);
+        }
+        let this = self.clone();
+        self.shared.remote()?.wait(async move {
+            if let Some(content) = this.shared.remote()?.block(id, (offset, span.len), check).await
+            {
+                return Ok(content);
+            }
+            let (object, start) = (this.object(object).await?, span.offset as usize);
+            let block = Bytes::copy_from_slice(&object[start..start + span.len as usize]);
+            Ok(check(block).expect("the object has its hash"))
+        })
+    }
+
+    pub(crate) async fn fetch_filters(self: &Arc<Self>) -> io::Result<()> {
+        match self.is_whole() {
+            true => Ok(()),
+            false => self.fetch_each(self.fetch_outline().await?.filters()).await,
+        }
+    }
+
+    pub(crate) async fn fetch_all(self: &Arc<Self>) -> io::Result<()> {
+        if !self.is_whole() {
+            self.fetch_each(self.objects().await?).await?;
+            let this = self.clone();
+            blocking(move || this.mark_whole()).await?;
+        }
+        Ok(())
+    }
+
+    /// It goes on past a lost object, since the others may be within reach for only so long.
+    async fn fetch_each(self: &Arc<Self>, mut objects: Vec<Object>) -> io::Result<()> {
+        objects.retain(|it| !self.seen.lock().contains(&it.offset));
+        let fetch = |object: Object| async move {
+            self.object(object).await.map(|_| _ = self.seen.lock().insert(object.offset))
+        };
+        let (mut fetched, mut result) =
+            (stream::iter(objects).map(fetch).buffer_unordered(OBJECTS_AT_ONCE), Ok(()));
+        while let Some(one) = fetched.next().await {
+            match one {
+                Err(lost) if lost.kind() == io::ErrorKind::NotFound => result = Err(lost),
+                one => one?,
+            }
+        }
+        result
+    }
+}
