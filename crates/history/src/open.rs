@@ -37,6 +37,8 @@ pub struct Setup {
     /// False in a drill, which only reads the archive.
     pub may_upload: bool,
     pub window: Duration,
+    /// The longest that an object should go unread.
+    pub check_limit: Duration,
     /// This node's place among those that share the archive, and their number. They take turns to upload.
     pub turn: (u64, u64),
     pub more_keys: Box<MoreKeys>,

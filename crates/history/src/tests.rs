@@ -51,6 +51,7 @@ impl Site {
             archive: Some(Archive::open(&Location::Folder(self.archive()), "chain").unwrap()),
             window: Duration::from_secs(WINDOW),
             turn: (0, 1),
+            check_limit: Duration::MAX,
             more_keys: Box::new(|it| vec![Key::asked(LegKind::Deposit, it.sender.into_word())]),
         }
     }

@@ -17,7 +17,7 @@ use crate::{
     storage::{Hash, Object, Page, read_local},
 };
 
-/// A year at 1,500 transactions a second then takes about a month.
+/// It reads faster only if its limit needs that.
 const BYTES_PER_S: f64 = 4e6;
 const LEAST_PAUSE: Duration = Duration::from_millis(if cfg!(test) { 0 } else { 20 });
 /// The damaged objects that are remembered. Each is read again in turn, until it is mended.
@@ -192,8 +192,15 @@ impl Scrub {
             }
             0
         });
-        Ok(Duration::from_secs_f64(f64::from(bytes) / BYTES_PER_S).max(LEAST_PAUSE))
+        Ok(pause_after(bytes, self.end, history.setup.check_limit))
     }
+}
+
+/// A pass over so many `blocks` has fewer than two objects for each, and its pauses take at most a third
+/// of the `limit`. That leaves the rest for reading.
+fn pause_after(bytes: u32, blocks: u64, limit: Duration) -> Duration {
+    let usual = Duration::from_secs_f64(f64::from(bytes) / BYTES_PER_S).max(LEAST_PAUSE);
+    usual.min(limit / u32::try_from(6 * blocks.max(1)).unwrap_or(u32::MAX))
 }
 
 impl History {
@@ -233,5 +240,17 @@ impl History {
             std::fs::remove_file(&object.path)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_years_pauses_fit_the_limit_and_a_short_history_is_read_slowly() {
+        let (month, blocks) = (Duration::from_secs(30 * 86_400), 15_768_000);
+        assert!(pause_after(10_000_000, blocks.into(), month) * 2 * blocks <= month / 3);
+        assert_eq!(pause_after(8_000_000, 1_000, month), Duration::from_secs(2));
     }
 }

@@ -92,6 +92,7 @@ async fn archived_below(node: &kestrel_node::Node) -> u64 {
         may_upload: false,
         window: Default::default(),
         turn: (0, 1),
+        check_limit: std::time::Duration::MAX,
         more_keys: Box::new(|_| Vec::new()),
     };
     let recall = || kestrel_history::History::open(setup).unwrap().recall().unwrap();

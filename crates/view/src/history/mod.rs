@@ -12,7 +12,7 @@ pub mod undone;
 mod verify;
 pub mod writer;
 
-use std::{path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use kestrel_archive::Archive;
@@ -52,6 +52,7 @@ fn setup(node: &Node, folder: PathBuf, archive: Option<Archive>) -> Setup {
         archive,
         may_upload: !node.is_drill(),
         window: node.archive.as_ref().map(|it| it.retain).unwrap_or_default().0,
+        check_limit: node.archive.as_ref().map_or(Duration::MAX, |it| it.check_limit()),
         turn: (before as u64, names.len() as u64),
         more_keys: Box::new(move |outcome| leg_keys(chain_id, outcome)),
     }

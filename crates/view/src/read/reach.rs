@@ -209,6 +209,7 @@ mod tests {
             may_upload: false,
             window: Duration::from_secs(60),
             turn: (0, 1),
+            check_limit: Duration::MAX,
             more_keys: Box::new(|_| Vec::new()),
         });
         let blocks = Arc::new(Blocks::new(genesis, history.unwrap().into()).unwrap());

@@ -164,6 +164,7 @@ fn a_block_that_is_taken_back_after_a_restore_is_stored_as_it_was() {
             may_upload: false,
             window: Default::default(),
             turn: (0, 1),
+            check_limit: std::time::Duration::MAX,
             more_keys: Box::new(|_| Default::default()),
         };
         kestrel_history::History::open(setup).unwrap()
