@@ -2,6 +2,7 @@
 
 use alloy_primitives::B256;
 use kestrel_protocol::{BlockHash, LegKind, TxHash};
+use serde::{Deserialize, Serialize};
 
 /// The bits of an entry that hold an outcome's index. The other 36 hold its block's number.
 const INDEX_BITS: u32 = 28;
@@ -26,7 +27,7 @@ pub struct Place {
 }
 
 /// The first 8 bytes of a hash. Two things may share a key, so a reader checks what it finds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Key {
     prefix: u64,
     prefers_latest: bool,

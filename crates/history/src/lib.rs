@@ -116,6 +116,12 @@ impl History {
         self.contents.read().contains(number)
     }
 
+    /// How many blocks no part covers yet, and how many keys those keep in memory.
+    pub fn loose(&self) -> (usize, usize) {
+        let loose = &self.contents().loose;
+        (loose.len(), loose.values().map(|block| block.entries.len()).sum())
+    }
+
     /// Makes a block's file in memory.
     pub fn encode(
         &self,

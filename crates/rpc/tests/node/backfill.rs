@@ -100,6 +100,33 @@ async fn recent_blocks_are_fetched_before_old_ones() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_old_block_that_a_client_asks_for_is_fetched_ahead_of_the_others() {
+    let (world, rpc) = World::start().await;
+    while world.finalize(&rpc).await.header.number < 5 {}
+    let txs = some_history(&world, &rpc).await;
+    let peer = world.launch("rpc-2").await.ready().await;
+    while world.finalize(&rpc).await.header.number < 12 {}
+    world.lose_history(rpc).await;
+    let (source, mut pages) = (world.open("rpc-3").await.net.peer("rpc-2"), BTreeMap::new());
+    for number in 3..=12 {
+        let fetch = FetchBlock { number, first: 0 };
+        until(async || source.call(&fetch, TIMEOUT).await.is_ok()).await;
+        pages.insert(number, source.call(&fetch, TIMEOUT).await.unwrap().result);
+    }
+
+    // The first blocks take as long to arrive as those of a long chain would.
+    peer.node.net.handle(move |_: Caller, FetchBlock { number, .. }| {
+        let page = pages.get(&number).map(|result| Page { result: result.clone(), is_last: true });
+        std::future::ready(page.ok_or(CallError::Unavailable("no such block".into())))
+    });
+    world.stores().hides_start = true;
+    let rpc = world.launch("rpc-1").await.ready().await;
+    rpc.wait_for_status(&txs[0], "finalized").await;
+    rpc.wait_for("eth_getBlockByNumber", json!(["0x4", false]), |it| it["number"] == "0x4").await;
+    assert_eq!(rpc.error("eth_getBlockByNumber", json!(["0x1", false])).await["code"], -32002);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_peer_that_forges_a_block_is_named_and_another_is_asked() {
     let (world, rpc) = World::start().await;
     let txs = some_history(&world, &rpc).await;

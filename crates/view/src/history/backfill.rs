@@ -22,7 +22,7 @@ use std::{
 
 use futures::{
     FutureExt,
-    future::{join, join_all},
+    future::{join_all, join3},
 };
 use kestrel_chain::Block;
 use kestrel_follower::{Replay, archived_state, load_genesis};
@@ -42,7 +42,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::start::{latest_start, note_start};
 use super::{
-    borrow,
+    asked, borrow,
     recall::recall,
     verify::{Forgery, verify},
     writer::store,
@@ -85,6 +85,7 @@ pub struct Page {
 }
 
 pub fn serve(net: &Net, blocks: Arc<Blocks>) {
+    asked::serve(net, blocks.history.clone());
     borrow::serve(net, blocks.history.clone());
     net.handle(move |_: Caller, request: FetchBlock| {
         let blocks = blocks.clone();
@@ -130,8 +131,12 @@ pub async fn fill(node: &Node, blocks: &Arc<Blocks>) -> anyhow::Result<()> {
     let recalling = async { recalling.await.map(|()| has_recalled.store(true, Relaxed)) };
     let filling =
         async { tokio::try_join!(biased; recalling, fill_gap(node, blocks, &has_recalled)) };
-    let covering =
-        join(borrow::cover_gap(node, blocks), backup::take(node, blocks)).then(|_| pending());
+    let covering = join3(
+        borrow::cover_gap(node, blocks),
+        backup::take(node, blocks),
+        asked::fetch(node, blocks),
+    )
+    .then(|_| pending());
     tokio::select! { biased; filled = filling => filled?, never = covering => never };
     borrow::remove_copies(blocks, Vec::new()).await;
     Ok(())

@@ -1,6 +1,7 @@
 //! Fills the node's [history](kestrel_history): with the blocks that it executes, and with those
 //! that it has missed.
 
+pub mod asked;
 pub mod backfill;
 pub mod borrow;
 pub mod committed;

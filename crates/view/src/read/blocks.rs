@@ -20,7 +20,10 @@ use kestrel_rpc_types::{
 use tokio::sync::watch;
 
 use crate::{
-    history::writer,
+    history::{
+        asked::{Asked, Missing},
+        writer,
+    },
     read::{
         block_reader::BlockReader,
         horizon::Horizon,
@@ -44,6 +47,8 @@ pub struct Blocks {
     pub history: Arc<History>,
     /// Parts of other nodes' indexes that have been checked to have every hash in this node's gap.
     pub borrowed: OnceLock<Vec<Part>>,
+    /// What reads have found missing from that gap.
+    pub asked: Asked,
     pub past: Past,
     /// Where a read waits for the disk.
     pub workers: Workers,
@@ -76,6 +81,7 @@ impl Blocks {
             views: watch::Sender::new(Arc::new(View::new(live))),
             history,
             borrowed: OnceLock::new(),
+            asked: Asked::default(),
             past: Past::default(),
             workers: Workers::new(),
             archive_reads: Budget::new(ARCHIVE_READS),
@@ -121,6 +127,9 @@ impl Blocks {
             return Ok(self.reader(live));
         }
         reach::unless_abandoned()?;
+        if number <= self.started_from && !self.history.contains(number) {
+            self.asked.note(Missing::Block(number));
+        }
         let (stored, history) = (self.history.block(number, reach::current())?, &self.history);
         let summary = stored.summary.clone();
         Ok(BlockReader {
@@ -178,7 +187,13 @@ impl Blocks {
                 let is_it = self.finalized(view, number)?.id().hash == hash;
                 Ok::<_, Error>(if is_it { Match::Best(number) } else { Match::No })
             });
-        found?.map_or(gap.map(|()| None), |number| Ok(Some(number)))
+        let unfound = || self.ask_if_failed(Key::block(hash), gap).map(|()| None);
+        found?.map_or_else(unfound, |number| Ok(Some(number)))
+    }
+
+    /// Has the block with this key fetched, if a `gap` may hide it.
+    fn ask_if_failed(&self, key: Key, gap: Result<()>) -> Result<()> {
+        gap.inspect_err(|_| self.asked.note(Missing::BlockWith(key)))
     }
 
     /// As [`Self::history_gap`], and also to be called before the search. What it returns fails only if
@@ -186,10 +201,11 @@ impl Blocks {
     pub fn gap_for(&self, hash: TxHash) -> impl FnOnce() -> Result<()> {
         let (gap, borrowed) = (self.history_gap(), self.borrowed.get());
         move || {
-            let Some(parts) = borrowed.filter(|_| gap.is_err()) else { return gap };
+            let ask = |gap| self.ask_if_failed(Key::tx(hash), gap);
+            let Some(parts) = borrowed.filter(|_| gap.is_err()) else { return ask(gap) };
             match self.history.may_have(parts, hash, reach::current()) {
                 // Copies are removed as the gap closes.
-                Ok(true) | Err(HistoryError::Absent(_)) => gap,
+                Ok(true) | Err(HistoryError::Absent(_)) => ask(gap),
                 found => Ok(found.map(drop)?),
             }
         }
