@@ -231,6 +231,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [a-lease-from-the-archive](a-lease-from-the-archive.md) | A group serves only under a lease from either store, and a takeover waits it out. It replaces six guards against old hosts. | |
 | [drills-and-old-copies](drills-and-old-copies.md) | A drill is a reserved generation, and `--not-before` allows no slack. | |
 | [old-ids-in-runs](old-ids-in-runs.md) | Rows that only grow move to immutable runs, which are archived once, and which a replica uses before it has fetched them. | |
+| [blocks-on-request](blocks-on-request.md) | A new rpc node fetches the old block that a client asks for, ahead of the rest of its gap. | |
 | [manifests](manifests.md) | A restore reads the newest head of a tree of pages, and lists only what came after it. | |
 | [object-store-audit](object-store-audit.md) | An object is missing, damaged or unreadable, or the store is away; no failure is an empty folder. | |
 | [moving-the-archive](moving-the-archive.md) | Both places are marked, and each call looks for a new mark after it acts. | |
