@@ -101,7 +101,7 @@ impl<'a> Issuing<'a> {
         let Some(held) = issued_public(&paths.certificate)? else { return Ok(()) };
         let key = match held.authority == self.authority && paths.key.exists() {
             true => files::read_text(&paths.key)?,
-            false => tls::generate_key()?,
+            false => tls::PublicTls::generate_key()?,
         };
         match self.is_current(&held, &tls::public_half(&key)?) {
             true => Ok(()),

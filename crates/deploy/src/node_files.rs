@@ -139,7 +139,7 @@ fn write_public_certificate(
     }
     let (shown, missing) = (key.display(), certificate.display());
     ensure!(!key.exists(), "{shown} has no {missing}: put that back, or move the key aside");
-    issuing.write_public(&TlsFiles { certificate, key }, address, &tls::generate_key()?)
+    issuing.write_public(&TlsFiles { certificate, key }, address, &tls::PublicTls::generate_key()?)
 }
 
 /// Addresses come from the layout. Paths are the operator's to change, and stay as they are.

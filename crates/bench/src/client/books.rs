@@ -11,7 +11,13 @@ use kestrel_protocol::mandates::Covers;
 use kestrel_protocol::{BlockHash, Submission, TxHash, apps, gateway, payout};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
-use tokio_rustls::rustls::ClientConfig;
+use tokio_rustls::rustls::{
+    ClientConfig,
+    crypto::{
+        CryptoProvider,
+        aws_lc_rs::{self, kx_group},
+    },
+};
 
 use super::{
     CallError, Endpoints, balances,
@@ -54,7 +60,7 @@ pub fn sample<T>(items: Vec<T>, limit: usize) -> impl Iterator<Item = T> {
 impl Api {
     pub fn new(cluster: Cluster, clock: Clock) -> anyhow::Result<Self> {
         let roots = kestrel_net::tls::roots(&cluster.authority)?;
-        let tls = ClientConfig::builder_with_provider(kestrel_net::tls::provider())
+        let tls = ClientConfig::builder_with_provider(as_browsers().into())
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)
             .with_no_client_auth();
@@ -293,4 +299,11 @@ impl Api {
         let commits = futures::stream::iter(reads).buffered(BATCHES_AT_ONCE).try_concat().await?;
         Ok(commits.into_iter().flatten().collect())
     }
+}
+
+/// The groups that browsers and OpenSSL 3.5 offer, in their order, which decides what a handshake costs.
+fn as_browsers() -> CryptoProvider {
+    use kx_group::{SECP256R1, SECP384R1, X25519, X25519MLKEM768};
+    let kx_groups = vec![X25519MLKEM768, X25519, SECP256R1, SECP384R1];
+    CryptoProvider { kx_groups, ..aws_lc_rs::default_provider() }
 }
