@@ -15,7 +15,9 @@ from kestrel_client.errors import (
     NotAccepted,
     OlderHistory,
 )
+from kestrel_client.folder import FolderStore
 from kestrel_client.outcomes import Outcome
+from kestrel_client.payer import IdReused, Payer, Store
 from kestrel_client.provider import KestrelProvider
 from kestrel_client.sends import PAYMENT_ID_GAS, payment_id
 
@@ -24,6 +26,8 @@ __all__ = [
     "PAYMENT_ID_GAS",
     "AlreadyAccepted",
     "Connection",
+    "FolderStore",
+    "IdReused",
     "InDoubt",
     "KestrelError",
     "KestrelProvider",
@@ -32,7 +36,9 @@ __all__ = [
     "NotAccepted",
     "OlderHistory",
     "Outcome",
+    "Payer",
     "Settlement",
+    "Store",
     "accept_before",
     "payment_id",
     "with_deadline",

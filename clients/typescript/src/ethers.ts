@@ -21,8 +21,16 @@ import {
 import { type Connection, connectionTo } from "./connection.ts";
 import { ACCEPT_WITHIN_MS, missingLimit } from "./deadlines.ts";
 import { anyOf, sleep } from "./endpoints.ts";
-import { NoAnswer, NodeError } from "./errors.ts";
+import { type Hex, NoAnswer, NodeError } from "./errors.ts";
+import type { Account } from "./payer.ts";
 import { Poller, type Polls } from "./poller.ts";
+
+/** A wallet as the account of a `Payer`. */
+export const accountOf = (wallet: Signer & { address: string }): Account => ({
+  address: wallet.address as Hex,
+  signTransaction: async ({ gas, ...rest }) =>
+    (await wallet.signTransaction({ ...rest, type: 2, gasLimit: gas })) as Hex,
+});
 
 /** Changes the signer, so that each transaction that it populates or sends has `acceptBefore`. */
 export function withDeadlines<T extends Signer>(signer: T, withinMs = ACCEPT_WITHIN_MS): T {

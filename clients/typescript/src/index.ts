@@ -15,4 +15,5 @@ export {
   OlderHistory,
 } from "./errors.ts";
 export type { Outcome } from "./outcomes.ts";
+export { type Account, IdReused, type Payment, Payer, type Store } from "./payer.ts";
 export { PAYMENT_ID_GAS, paymentId } from "./sends.ts";

@@ -1,0 +1,42 @@
+"""A store with a file for each record, in a folder on a local disk."""
+
+import hashlib
+import os
+import tempfile
+from contextlib import suppress
+from pathlib import Path
+
+
+class FolderStore:
+    """The folder must exist: a new one, as after a failed mount, would repeat every payment."""
+
+    def __init__(self, folder: str | os.PathLike[str]) -> None:
+        self._folder = Path(folder)
+
+    def get(self, key: str) -> str | None:
+        self._folder.stat()
+        with suppress(FileNotFoundError):
+            return self._read(key)
+        return None
+
+    def add(self, key: str, value: str) -> str:
+        with tempfile.NamedTemporaryFile(dir=self._folder, suffix=".draft") as draft:
+            draft.write(value.encode())
+            draft.flush()
+            os.fsync(draft.fileno())
+            with suppress(FileExistsError):
+                os.link(draft.name, self._path(key))
+        return self._read(key)
+
+    def _path(self, key: str) -> Path:
+        return self._folder / hashlib.sha256(key.encode()).hexdigest()
+
+    def _read(self, key: str) -> str:
+        value = self._path(key).read_text("utf-8")
+        # Its writer may have died before it had synced the name.
+        folder = os.open(self._folder, os.O_RDONLY)
+        try:
+            os.fsync(folder)
+        finally:
+            os.close(folder)
+        return value
