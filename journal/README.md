@@ -186,6 +186,10 @@ The last column names the later entry that overturned a decision. Where only a p
 | [backlog-of-resends](backlog-of-resends.md) | Banks take turns, and the newest request goes first once the line is stale. | Now part of [one-admission-layer](one-admission-layer.md) |
 | [one-party-against-the-rest](one-party-against-the-rest.md) | What one wallet or bank could take from the others for free. | Holds: [hold-list](hold-list.md). Gas budgets: [metering-work](metering-work.md). Replies and floods: [one-admission-layer](one-admission-layer.md), [refusals-as-debts](refusals-as-debts.md) |
 | [one-admission-layer](one-admission-layer.md) | One layer shares every public port between its clients. | |
+| [a-proxys-connection-is-many-clients](a-proxys-connection-is-many-clients.md) | The port resets streams and keeps an account for each client of a proxy, and HAProxy speaks HTTP/1.1 to it. | |
+| [a-cheaper-handshake](a-cheaper-handshake.md) | The public port uses aws-lc without P-384, tickets and ALPN. | |
+| [recipes-for-alloy](recipes-for-alloy.md) | alloy gets four functions to copy, which are built outside the workspace. | |
+| [paying-by-an-id](paying-by-an-id.md) | A payment has one live attempt at a time, in a store that only adds records. | |
 | [refusals-as-debts](refusals-as-debts.md) | A sender owes for its refused bytes, and backs off before the log stores more. | |
 | [a-fence-without-a-clock](a-fence-without-a-clock.md) | A rejection commits a mark and then a barrier, which voids abandoned appends. | Its pause and spacing: [rejections-in-one-commit](rejections-in-one-commit.md) |
 | [equal-payments](equal-payments.md) | A repeat gets `already known` at any age, and only a client that keeps resending gets the hash. | |
