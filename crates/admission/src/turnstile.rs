@@ -8,6 +8,8 @@
 //! The line is long enough for the pause that each block brings. Once a wait has been in vain it is
 //! kept to half of that, and whoever finds it full is turned away at once, or takes the place of a
 //! heavier caller. Places come free all the time while anybody waits, so no waiter needs a timer.
+//!
+//! A caller that asks again only once it has its answer can instead be [slowed down](Turnstile::join).
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -65,17 +67,28 @@ impl Turnstile {
     }
 
     pub async fn pass(&self, caller: &Caller) -> Result<(), Busy> {
-        let passed = match self.0.arrive(caller) {
+        let passed = match self.0.arrive(caller, true) {
             Ok(Some(admitted)) => admitted.await.or(Err(Busy)),
             at_once => at_once.map(drop),
         };
         passed.inspect_err(|_| self.0.refusals.increment(1))
     }
+
+    /// Turns nobody away. Unless the call may go on at once, it gives what ends with its turn, or else
+    /// with the longest wait. The caller bounds how many wait.
+    pub fn join(&self, caller: &Caller) -> Option<impl Future<Output = ()> + use<>> {
+        let admitted = self.0.arrive(caller, false).ok()??;
+        Some(async { _ = admitted.await })
+    }
 }
 
 impl Shared {
     /// Gives what to wait for, unless the call may pass at once.
-    fn arrive(self: &Arc<Self>, caller: &Caller) -> Result<Option<oneshot::Receiver<()>>, Busy> {
+    fn arrive(
+        self: &Arc<Self>,
+        caller: &Caller,
+        may_refuse: bool,
+    ) -> Result<Option<oneshot::Receiver<()>>, Busy> {
         let now = Instant::now();
         caller.usages().iter().for_each(|usage| usage.add_writes(1, now));
         let line = &mut *self.line.lock();
@@ -84,7 +97,7 @@ impl Shared {
             return Ok(None);
         }
         let rank = caller.rank();
-        if self.is_full(line, now) {
+        if may_refuse && self.is_full(line, now) {
             line.refused_at = Some(now);
             line.waiting.last_key_value().filter(|(last, _)| **last > rank).ok_or(Busy)?;
             line.pop_last();
@@ -207,6 +220,16 @@ mod tests {
         assert_eq!(crowd(&turnstile, &light, 1).len(), 1);
         assert_eq!(waiting.pop().unwrap().now_or_never(), Some(Err(Busy)));
         assert!(waiting.iter_mut().all(|it| it.now_or_never().is_none()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn those_who_only_join_wait_however_long_the_line_is_and_all_go_on() {
+        let (turnstile, caller) = (Turnstile::new("test", Duration::ZERO), Caller::default());
+        for _ in 0..2 {
+            let waiting = Vec::from_iter((0..1_000).filter_map(|_| turnstile.join(&caller)));
+            assert!(waiting.len() >= 1_000 - PLACES_PER_THREAD);
+            futures::future::join_all(waiting).await;
+        }
     }
 
     #[tokio::test]

@@ -97,7 +97,7 @@ fn methods(backend: Arc<dyn Backend>, holds: &Arc<Holds>, node: &Node) -> Method
     add_reads(&mut table, &backend, Waking::spawn(&node.net));
     add_freshness(&mut table, &backend, &node.data);
     table.should_repeat = Some(should_repeat);
-    let (receipts, transactions) = (holds.clone(), holds.clone());
+    let [receipts, transactions, polls] = [holds; 3].map(Arc::clone);
     table.add(RECEIPT, move |request, call| {
         let holds = receipts.clone();
         async move { holds.receipt(&request, call).await }
@@ -107,7 +107,11 @@ fn methods(backend: Arc<dyn Backend>, holds: &Arc<Holds>, node: &Node) -> Method
         async move { holds.transaction(&request, call).await }
     });
     table.add(BLOCK_NUMBER, move |request, call| {
-        block_number(backend.clone(), admission.clone(), request, call)
+        let (holds, backend, admission) = (polls.clone(), backend.clone(), admission.clone());
+        async move {
+            holds.pace_poll(&request).await;
+            block_number(backend, admission, request, call).await
+        }
     });
     table
 }

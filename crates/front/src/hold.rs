@@ -11,6 +11,7 @@
 
 mod expiry;
 mod large_blocks;
+mod polls;
 mod recheck;
 mod sync_send;
 mod wallet_url;
@@ -19,7 +20,7 @@ use std::{collections::BTreeMap, mem::take, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use kestrel_admission::{
-    Budget, Request,
+    Budget, Request, Turnstile,
     jsonrpc::{Answer, Encoded, Library, Params},
 };
 use kestrel_node::drain::Drain;
@@ -48,6 +49,7 @@ const CLOSED_TIME: Duration = Duration::from_millis(10);
 pub struct Holds {
     backend: Arc<dyn Backend>,
     room: Budget,
+    polls: Turnstile,
     waiting: Mutex<Waiting>,
     drain: Drain,
 }
@@ -64,7 +66,13 @@ struct Waiting {
 
 impl Holds {
     pub fn new(backend: Arc<dyn Backend>, drain: Drain) -> Self {
-        Self { backend, room: Budget::new(HELD_CALLS), waiting: Mutex::default(), drain }
+        Self {
+            backend,
+            room: Budget::new(HELD_CALLS),
+            polls: polls::turnstile(),
+            waiting: Mutex::default(),
+            drain,
+        }
     }
 
     /// Wakes the held calls as blocks are committed, and all of them when they should go elsewhere.
