@@ -275,6 +275,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [a-bench-that-flattered](a-bench-that-flattered.md) | The bench follows viem call for call, and slows a builder from outside. It has the baselines of release 0.5.0 under an overload and with a site lost. | |
 | [one-record-of-who-is-heavy](one-record-of-who-is-heavy.md) | Each client and connection has one record, with a score for each of four resources. The budgets stay apart. | |
 | [no-send-behind-a-shed-nonce](no-send-behind-a-shed-nonce.md) | While callers like it are being shed, a send behind a missing nonce is shed too. | |
+| [turning-a-wallet-away](turning-a-wallet-away.md) | A refused fill gets the prices alone, the line is kept short, and a busy node slows its waiting wallets' polls. | |
 | [excuses-that-excused-too-much](excuses-that-excused-too-much.md) | The independent check excuses a changed answer only by a loss that Harrowgate has published, and that had a cause. | |
 | [independent-check-of-release-0-4](independent-check-of-release-0-4.md) | A model that wrote none of the release listed its promises, and checked records of clients against them. | |
 | [checking-release-0-4](checking-release-0-4.md) | The release's other checks, and the tests that still failed by chance. | |
