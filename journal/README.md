@@ -116,6 +116,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [what-the-stores-assume](what-the-stores-assume.md) | What replication assumed of its libraries, and what they really do. | Half-written records: [failed-syncs-and-copies](failed-syncs-and-copies.md) |
 | [group-clock](group-clock.md) | A group's time runs on monotonic clocks, and slews towards a majority's wall clocks. | The limit of 15 minutes: [a-second-opinion-on-the-time](a-second-opinion-on-the-time.md) |
 | [slow-leaders](slow-leaders.md) | Replicas compare each other, and a majority deserts a slow leader. | |
+| [a-starved-leader](a-starved-leader.md) | A replica that is kept from running again and again reports those stops, so such a leader is replaced. | |
 | [a-late-replica](a-late-replica.md) | A replica that is later than its own best serves feeds only as a last resort. | It now compares itself with its peers: [slow-leaders](slow-leaders.md) |
 | [finding-the-leader](finding-the-leader.md) | A caller tries other replicas beside a silent leader, and knows whether its call was sent. | A budget for those calls: [health-and-hedges](health-and-hedges.md) |
 | [cost-of-an-entry](cost-of-an-entry.md) | What a Raft entry costs, and how that cost and the tail of an answer were cut. | |

@@ -5,4 +5,5 @@ pub mod peers;
 pub mod policy;
 #[cfg(test)]
 mod simulation;
+pub mod starvation;
 pub mod width;

@@ -20,7 +20,8 @@ use itertools::Itertools;
 use kestrel_net::{Net, Peer, next_tick};
 use kestrel_node::{Health, Slowness};
 use kestrel_protocol::{Role, call};
-use kestrel_raft_rules::elect::{backlog, peers, policy, width};
+use kestrel_raft_rules::elect::{backlog, peers, policy, starvation::Starvation, width};
+use nix::time::ClockId;
 use openraft::{RaftMetrics, async_runtime::WatchReceiver, raft::TransferLeaderRequest};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -119,16 +120,21 @@ impl Elections {
         output
     }
 
-    /// Waits until the policy should move on from the step that began at `last`.
-    async fn next_step(&self, last: Instant, is_idle: bool) {
-        let stirred = self.stirred.notified();
-        if self.with(|policy, now_ms| policy.is_calm(now_ms)) && is_idle {
+    /// Waits until the policy should move on from the step that began at `last`. Returns for how long
+    /// after that this thread did not run.
+    async fn next_step(&self, last: Instant, is_idle: bool) -> Duration {
+        let worked = || ClockId::CLOCK_THREAD_CPUTIME_ID.now().map_or(Duration::ZERO, Into::into);
+        let (stirred, worked_before) = (self.stirred.notified(), worked());
+        let due = if self.with(|policy, now_ms| policy.is_calm(now_ms)) && is_idle {
             // Steps fall on the times of the probes.
             let end = next_tick(Duration::from_millis(policy::CALM_STEP_MS)).deadline();
             tokio::time::timeout_at(end, stirred).await.ok();
+            end
         } else {
             sleep_until(last + STEP).await;
-        }
+            last + STEP
+        };
+        due.elapsed().saturating_sub(worked().saturating_sub(worked_before))
     }
 
     /// Notes a message from `leader`, and says whether Raft may see it.
@@ -263,12 +269,12 @@ async fn measure<M: Machine>(replica: &Replica<M>, net: &Net, health: &Health, t
     loop {
         let is_idle = meter.syncing.is_empty() && meter.applying.is_empty();
         let mut step = pin!(elections.next_step(stepped, is_idle));
-        loop {
+        let stop = loop {
             tokio::select! {
                 Some(()) = probes.next() => {}
-                () = &mut step => break,
+                stop = &mut step => break stop,
             }
-        }
+        };
         stepped = Instant::now();
         let is_stuck = health.is_stuck();
         let sends_parcels =
@@ -277,6 +283,7 @@ async fn measure<M: Machine>(replica: &Replica<M>, net: &Net, health: &Health, t
         let is_due = elections.with(|policy, now_ms| {
             meter.note(readings, policy, now_ms);
             let own = &mut policy.peers.own;
+            own.apply_ms += meter.starvation.observe(stop.as_millis() as u64, now_ms);
             (own.is_stuck, own.sends_parcels) = (is_stuck, sends_parcels);
             own.inflow = meter.inflow.observe(net.slow_bytes(), now_ms);
             if policy.step(now_ms) && !policy.has_leader_resigned() {
@@ -356,6 +363,7 @@ struct Meter {
     syncing: TimedBacklog,
     applying: TimedBacklog,
     inflow: Inflow,
+    starvation: Starvation,
 }
 
 impl Meter {

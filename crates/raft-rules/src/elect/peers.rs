@@ -36,6 +36,7 @@ const BEHIND_MS: u64 = 500;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
     pub sync_ms: u64,
+    /// It includes the time for which a starved process keeps each command waiting.
     pub apply_ms: u64,
     /// The sync of some file, not necessarily the Raft log, has not returned for seconds.
     pub is_stuck: bool,

@@ -155,3 +155,25 @@ async fn a_leader_whose_link_alone_is_too_narrow_for_its_load_is_replaced() {
     }
     group.verify().await;
 }
+
+/// A probe waits for only part of one stop, which is too little to count against it.
+#[tokio::test]
+async fn a_leader_that_runs_for_only_a_part_of_each_tenth_of_a_second_is_replaced() {
+    let group = Group::of(3).await;
+    let leader = group.leader().await;
+    let throttle = async {
+        loop {
+            for (signal, ms) in [("STOP", 65), ("CONT", 35)] {
+                group.signal(leader, signal);
+                tokio::time::sleep(std::time::Duration::from_millis(ms)).await;
+            }
+        }
+    };
+    tokio::select! {
+        never = throttle => never,
+        () = group.until_another_leads(leader) => {}
+    }
+    group.signal(leader, "CONT");
+    group.client.put(20, 100).await;
+    group.verify().await;
+}

@@ -1,0 +1,22 @@
+# A leader with a tenth of the CPU
+
+**Problem.** Once [the gate bore an election](a-backlog-after-an-election.md), one of nine faults still turned sends away at 62,000 a second. The log's leader ran for a tenth of every 100 ms, for 4 s, and was never replaced. Accepting took 3.2 s, and 404,386 sends were shed in that phase and the next.
+The ledger's leader was replaced under the same fault, at a cost of 0.7 s.
+
+Reading the policy gave two causes, which were not measured apart:
+
+- A probe needs almost no CPU, so it waits for part of one stop, which is mostly within the margin of 40 ms. The log's leader spends its time on signatures, ahead of Raft, where nothing was timed. The ledger's spends it on applying, which was.
+- A starved process reads large requests slowly, which looks like a full link. Its round trips are then excused until a trial has shown a quicker one.
+
+At 1,000 a second neither leader was replaced, and that cost at most 0.25 s.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Time the log's signature checks | Argued. The queue also stands in the sockets and at the rpc nodes. Only the leader has such a time, so any overload would count against it. |
+| Let callers report their latency | Argued. It needs a new message, and replicas would have to trust rpc nodes with elections. |
+| Count all the lateness of a replica's timer | Argued. On a busy machine every replica is a few ms late at random, and the best of four rivals would always seem quicker. |
+| **Count only stops of 35 ms or more that come in four of five spans of 100 ms** | Chosen. Time in which the thread worked is left out, so a large entry is no stop. Every replica measures it alike, so equally starved ones hold no election. |
+
+The figure travels in the time to apply, so the format is unchanged, and a follower of release 0.5.0 judges a newer leader by it too.
