@@ -20,3 +20,8 @@ At 1,000 a second neither leader was replaced, and that cost at most 0.25 s.
 | **Count only stops of 35 ms or more that come in four of five spans of 100 ms** | Chosen. Time in which the thread worked is left out, so a large entry is no stop. Every replica measures it alike, so equally starved ones hold no election. |
 
 The figure travels in the time to apply, so the format is unchanged, and a follower of release 0.5.0 judges a newer leader by it too.
+
+## What it gains
+
+A group of three whose leader was stopped for 65 ms of every 100 had another within 3 s of the test's start, in three runs of three. Without the change it had none after 90 s, in three of three.
+On four cores of a machine with a load average of about 55, a test build played 3,000 a second for 50 s, and the log's leader was slowed near the end. That was the only election in either group, and the worst 10 s were 0.35 s over the floor.
