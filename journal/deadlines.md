@@ -36,4 +36,6 @@ Seconds of all traffic that expire, in a model of the rules. It found no fault i
 - **A first limit waits for the blocks in flight,** which have no cut-off and so cannot miss. A chain that turns deadlines off goes on naming its last mark, so that nothing which expired can return.
 - **An objection does not go back to its block's opening.** The other losses do, for a new cut-off.
 - **What is spared is bounded by a time as well as a position,** since a log that has lost records gives their positions to later ones.
+- **What the last final block had deferred is not spared.** It lies in the spared part of the log, but may have been called expired, and a replay on another state can find it light and run it. Giving such calls no early answer would not do, since a block that defers one can commit after it has expired. So each block's record of refusals also names them.
+- **Only a commit that somebody heard counts.** A block that was confirmed, or whose submission is in the archive, may have missed its deadline.
 - **The times of acceptance are in the manifest,** as a digest. Otherwise a peer could forge them in the history that it serves.

@@ -26,6 +26,7 @@ use kestrel_protocol::{
 use crate::{
     Entry, Sealed,
     archived::{self, Object},
+    split,
 };
 
 /// A block's number and hash.
@@ -51,6 +52,7 @@ pub struct Block {
     pub number: u64,
     pub timestamp_s: u64,
     pub refused: BTreeSet<TxHash>,
+    pub postponed: BTreeSet<TxHash>,
     /// Entries with hashes that are yet to be fetched.
     pub objects: Vec<Object>,
     /// Whether a node has read the block itself, which stands in for a damaged object.
@@ -58,7 +60,7 @@ pub struct Block {
     /// Those of the entries whose hashes are in `refused`.
     digests: BTreeSet<B64>,
     parents: BTreeSet<BlockHash>,
-    end: Position,
+    pub end: Position,
 }
 
 /// All that the archive and the surviving nodes have shown of other histories.
@@ -96,8 +98,10 @@ impl Evidence {
     pub fn add_entry(&mut self, Entry { sealed, refused }: Entry) {
         let (block, digest) = (self.add_sealed(sealed), archived::digest_of(&refused));
         if block.digests.insert(digest) {
+            let (refused, postponed) = split(&refused);
             block.objects.retain(|object| object.digest != digest);
             block.refused.extend(refused);
+            block.postponed.extend(postponed);
         }
     }
 
@@ -179,16 +183,17 @@ impl Evidence {
         Undone { blocks, gaps: missing.into_iter().chain(gaps).collect() }
     }
 
-    /// Where in the log the last block ends that has surely committed, and has an entry.
-    pub fn committed_end(&self, chain: &impl Restored) -> Position {
+    /// The last undone block that has surely committed, and has an entry.
+    pub fn last_committed(&self, chain: &impl Restored) -> Option<(BlockHash, &Block)> {
         let histories = self.histories.iter().filter(|(id, it)| !chain.ignores(**id, it.last_ms));
         let heads = histories.flat_map(|(_, history)| {
             let archived = history.archived_head.iter().flat_map(|head| self.parents(head));
             history.heard.iter().copied().chain(archived)
         });
         let stored = self.blocks.iter().filter(|(_, it)| it.is_stored).map(|(id, _)| *id);
-        let undone = heads.chain(stored).filter(|id| !chain.has(id.0, id.1));
-        undone.filter_map(|id| Some(self.blocks.get(&id)?.end)).fold(chain.head().end, Ord::max)
+        let has_entry = |id: &Id| self.histories.values().any(|it| it.sealed.contains(id));
+        let undone = heads.chain(stored).filter(|id| !chain.has(id.0, id.1) && has_entry(id));
+        undone.map(|id| (id.1, &self.blocks[&id])).max_by_key(|(_, block)| block.end)
     }
 
     /// The blocks that this history may have committed and the chain lacks, with or without entries.

@@ -46,7 +46,19 @@ pub struct Sealed {
 pub struct Entry {
     pub sealed: Sealed,
     /// The hashes whose first outcome is a refusal in this block, and those that its amendment lists.
+    /// [`THEN_POSTPONED`] may follow, with more.
     pub refused: Vec<TxHash>,
+}
+
+/// On a chain with deadlines, an entry goes on with the transactions that its block could have run,
+/// but left to its child. If no child committed they may have been called expired, although they lie
+/// in the part of the log that a restore spares. So they are refused too.
+pub const THEN_POSTPONED: TxHash = TxHash::new(*b"kestrel: the rest were postponed");
+
+/// An entry's hashes, as those that were refused and those that were postponed.
+pub fn split(hashes: &[TxHash]) -> (&[TxHash], &[TxHash]) {
+    let mut parts = hashes.splitn(2, |hash| *hash == THEN_POSTPONED);
+    (parts.next().unwrap_or_default(), parts.next().unwrap_or_default())
 }
 
 impl Entry {

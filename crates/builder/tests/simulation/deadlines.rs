@@ -52,7 +52,7 @@ impl World {
     }
 
     /// Harrowgate goes on from this world's state, while the log has all that `lost` accepted.
-    fn restore_after(&mut self, lost: &mut World) {
+    pub fn restore_after(&mut self, lost: &mut World) {
         self.take_log_of(lost);
         let Store { machine, tables, clock, .. } = &mut self.ledger;
         machine.go_on_by_force(None, clock.now_ms / 1000, tables);
@@ -60,7 +60,9 @@ impl World {
         let undone = &lost.promises.committed[self.promises.committed.len()..];
         let refusals = undone.iter().flat_map(|block| &block.refusals);
         let is_first = |hash: &TxHash| !lost.promises.list.deadlines.included.contains(hash);
-        let hashes = refusals.map(|it| it.tx.hash).filter(is_first).collect();
+        let postponed = undone.last().into_iter().flat_map(|block| block.postponed());
+        let txs = refusals.map(|it| &it.tx).chain(postponed);
+        let hashes = txs.map(|tx| tx.hash).filter(is_first).collect();
         let mark_ms = head.deadlines.and_then(|it| it.mark_ms).unwrap_or(0);
         let found = LostDeadlines { after, committed_end: head.end, mark_ms };
         for command in [

@@ -20,6 +20,7 @@ use kestrel_raft::{Replica, admin::Origin};
 use kestrel_refusals::{
     Block, Evidence, Restored,
     archived::{self, Object},
+    split,
 };
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -129,7 +130,8 @@ impl<'a> Search<'a> {
 
     async fn carry_deadlines_over(&self, chain: &Chain) -> anyhow::Result<()> {
         let (evidence, chain) = (self.evidence.clone(), chain.clone());
-        let committed_end = blocking(move || evidence.lock().committed_end(&chain)).await;
+        let end = move || evidence.lock().last_committed(&chain).map(|(_, block)| block.end);
+        let committed_end = blocking(end).await.unwrap_or_default();
         let mark_ms = self.survivors.mark_ms();
         let lost = LostDeadlines { after: self.review, committed_end, mark_ms };
         if self.sources.replica.read(|ledger, _| ledger.lacks(&lost)) {
@@ -162,17 +164,21 @@ impl<'a> Search<'a> {
             let undone = evidence.undone(&chain);
             let (newest, head) = (undone.blocks.first(), chain.head());
             let last = newest.map(|(_, it)| (it.number, it.timestamp_s));
-            let blocks = undone.blocks.into_iter().map(|(_, block)| block);
-            let refusing = blocks.filter(|it| !it.refused.is_empty() || !it.objects.is_empty());
+            let spared = evidence.last_committed(&chain).map(|(hash, _)| hash);
+            let blocks = undone.blocks.into_iter().map(|(hash, it)| (it, Some(hash) == spared));
+            let refusing = blocks.filter(|(it, is_last)| {
+                *is_last || !it.refused.is_empty() || !it.objects.is_empty()
+            });
             (
-                Vec::from_iter(refusing.cloned()),
+                Vec::from_iter(refusing.map(|(block, is_last)| (block.clone(), is_last))),
                 undone.gaps,
                 last.unwrap_or((head.number, head.timestamp_s)),
             )
         })
         .await;
         let archive = Mutex::new(self.sources.archive.as_ref().map(|(entries, _)| entries));
-        let fetches = Vec::from_iter(blocks.into_iter().map(|block| fetch(block, &archive)));
+        let fetches =
+            Vec::from_iter(blocks.into_iter().map(|(it, is_last)| fetch(it, is_last, &archive)));
         let (mut news, mut fetched) =
             (self.news().await, stream::iter(fetches).buffered(FETCHES_AT_ONCE));
         while !news.has_overflowed
@@ -191,16 +197,25 @@ fn last_block_of(gap: &Gap) -> u64 {
 }
 
 /// All the hashes that can be read, and a gap if some cannot. It gives up an archive that has gone
-/// away, so that the other fetches do not wait for it.
-async fn fetch(block: Block, archive: &Mutex<Option<&Archive>>) -> (Vec<TxHash>, Option<Gap>) {
+/// away, so that the other fetches do not wait for it. What the last committed block had postponed
+/// counts as refused.
+async fn fetch(
+    block: Block,
+    is_last: bool,
+    archive: &Mutex<Option<&Archive>>,
+) -> (Vec<TxHash>, Option<Gap>) {
     let (mut hashes, mut is_whole) = (Vec::from_iter(block.refused), true);
+    hashes.extend(block.postponed.into_iter().filter(|_| is_last));
     for object in block.objects {
         let Some(entries) = *archive.lock() else {
             is_whole = false;
             break;
         };
         match object.fetch(entries).await {
-            Ok(fetched) => hashes.extend(fetched),
+            Ok(fetched) => {
+                let (refused, postponed) = split(&fetched);
+                hashes.extend(refused.iter().chain(postponed.iter().filter(|_| is_last)));
+            }
             Err(error) => {
                 tracing::warn!(%error, "cannot read what an undone block refused");
                 archive.lock().take_if(|_| !error.is_loss());
@@ -208,7 +223,11 @@ async fn fetch(block: Block, archive: &Mutex<Option<&Archive>>) -> (Vec<TxHash>,
             }
         }
     }
-    (hashes, (!is_whole && !block.is_stored).then_some(Gap::Blocks(block.number..=block.number)))
+    (
+        hashes,
+        (!is_whole && (is_last || !block.is_stored))
+            .then_some(Gap::Blocks(block.number..=block.number)),
+    )
 }
 
 async fn read_archive(

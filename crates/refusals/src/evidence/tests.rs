@@ -228,7 +228,7 @@ fn with_its_head_known_a_history_gives_all_its_final_blocks_and_no_rival_or_else
 #[test]
 fn only_a_block_that_has_surely_committed_is_spared_its_deadline() {
     let mut found = evidence(first_branch(1..=9));
-    let end = |found: &Evidence| found.committed_end(&RestoredTo(2)).0;
+    let end = |found: &Evidence| found.last_committed(&RestoredTo(2)).map_or(2, |it| it.1.end.0);
     // A verifier has confirmed one, and a history that an earlier review dealt with had another.
     found.add_head(history(0), 9, hash(0, 9), 0);
     found.add_head(history(9), 8, hash(0, 8), 1);
@@ -239,4 +239,18 @@ fn only_a_block_that_has_surely_committed_is_spared_its_deadline() {
     assert_eq!(end(&found), 6);
     found.add_stored(entry(0, 7, &[]).sealed.block, Vec::new());
     assert_eq!(end(&found), 7);
+    // Only an entry says what a block has postponed.
+    found.add_stored(entry(0, 10, &[]).sealed.block, Vec::new());
+    assert_eq!(end(&found), 7);
+}
+
+#[test]
+fn what_a_block_has_postponed_is_kept_apart_from_what_it_has_refused() {
+    let mut entry = entry(0, 3, &[1, 2]);
+    entry.refused.insert(1, crate::THEN_POSTPONED);
+    let mut found = evidence([entry]);
+    found.add_head(history(0), 3, hash(0, 3), 1);
+    let (_, last) = found.last_committed(&RestoredTo(2)).unwrap();
+    assert_eq!(last.postponed, [TxHash::repeat_byte(2)].into());
+    assert_eq!(refused(&found, 2), [1].into());
 }

@@ -5,7 +5,9 @@ use anyhow::Context;
 use kestrel_net::blocking;
 use kestrel_node::Node;
 use kestrel_protocol::{BlockHash, BlockHeader, Position, TxHash, undone::BlockLink};
-use kestrel_refusals::{Entry, Recorder, Sealed, Stopped, Ticket, archived, journal};
+use kestrel_refusals::{
+    Entry, Recorder, Sealed, Stopped, THEN_POSTPONED, Ticket, archived, journal,
+};
 
 use crate::{
     follow::turn::Proposed,
@@ -38,7 +40,12 @@ impl Refusals {
     pub(super) fn on_sealed(&mut self, live: &LiveBlock, proposed: Proposed) {
         let block = link(&live.block.header, live.block.manifest.end());
         let sealed = Sealed { block, history: proposed.history, epoch: proposed.epoch };
-        let refused = refused_by(live);
+        let mut refused = refused_by(live);
+        if live.block.manifest.v2().is_some_and(|it| it.cutoff.is_some()) {
+            let mut postponed = live.block.postponed().map(|tx| tx.hash).peekable();
+            refused.extend(postponed.peek().map(|_| THEN_POSTPONED));
+            refused.extend(postponed);
+        }
         let (count, ticket) = (refused.len(), self.recorder.record(Entry { sealed, refused }));
         if count > 0 {
             self.in_flight.insert(block.hash, ticket);

@@ -15,12 +15,16 @@ pub struct Horizon {
     pub head_number: u64,
     /// With Harrowgate's time in that heartbeat.
     pub deadlines: Option<(Deadlines, u64)>,
+    /// The head's end, if it has no cut-off. Nothing then records what it has postponed, so a restore
+    /// might run that.
+    pub untimed_end: Position,
 }
 
 impl Horizon {
     /// For a record that is its hash's first, and has no outcome at the head.
     pub fn has_expired(&self, position: Position, accepted_ms: u64) -> bool {
-        self.deadlines.is_some_and(|(it, _)| it.has_expired(position, accepted_ms))
+        position >= self.untimed_end
+            && self.deadlines.is_some_and(|(it, _)| it.has_expired(position, accepted_ms))
     }
 
     pub fn final_by_ms(&self, position: Position, accepted_ms: u64) -> Option<u64> {

@@ -33,7 +33,10 @@ impl View {
     }
 
     pub fn horizon(&self) -> Horizon {
-        Horizon { head_number: self.head_number(), deadlines: self.deadlines }
+        let manifest = &self.head().block.manifest;
+        let is_timed = manifest.v2().is_some_and(|it| it.cutoff.is_some());
+        let untimed_end = if is_timed { Default::default() } else { manifest.end() };
+        Horizon { head_number: self.head_number(), deadlines: self.deadlines, untimed_end }
     }
 
     pub fn tip(&self) -> &Arc<LiveBlock> {

@@ -145,3 +145,28 @@ fn new_payments_succeed_one_proof_after_every_prover_returns() {
     payers.world.drain();
     assert_eq!((payers.expired(&stalled), payers.expired(&fresh)), (stalled.len(), 0));
 }
+
+/// The call is heavy only after a withdrawal, whose allocation the restore undoes.
+#[test]
+fn a_call_that_the_last_lost_block_had_deferred_stays_expired_after_a_restore() {
+    let [mut restored, mut lost] = [(); 2].map(|()| {
+        let mut world = idle(14);
+        assert!(world.set_limit(10_000));
+        world.run_idle(2_000);
+        world
+    });
+    let id = lasting_allocation(&mut lost, 1);
+    let call = order::heavy_if(Wallet::new(2), Wallet::new(0), true);
+    lost.post(100, Wallet::new(0).withdraw(0, B256::ZERO, id, BANKS[0], 1));
+    lost.post(300, call.clone());
+    lost.run_until("a final block that defers it", |it| {
+        it.promises.committed.last().is_some_and(|block| block.queued().count() > 0)
+    });
+    provers::names(0..14).for_each(|name| kill(&mut lost, &name));
+    lost.run_idle(10_000);
+    assert!(lost.promises.list.deadlines.called_expired.contains_key(&call.hash));
+
+    restored.restore_after(&mut lost);
+    restored.drain();
+    assert_eq!(outcome(&restored, &call), Err(Reason::RefusedBefore));
+}

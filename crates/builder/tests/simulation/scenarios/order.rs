@@ -9,7 +9,7 @@ use super::*;
 use crate::lies::LIAR;
 
 /// A call that is heavy only if it is as `has_paid` says whether `other` has paid anything.
-fn heavy_if(wallet: Wallet, other: Wallet, has_paid: bool) -> SignedTx {
+pub fn heavy_if(wallet: Wallet, other: Wallet, has_paid: bool) -> SignedTx {
     // rounds = 30000 * xor(eq(balance(other), BALANCE), has_paid); then as `Wallet::heavy`.
     let code = [
         &hex!("617530 73")[..],
