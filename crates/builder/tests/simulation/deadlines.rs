@@ -45,7 +45,7 @@ impl World {
     }
 
     /// With few provers a block may wait a whole proof for one.
-    fn least_limit_ms(&self) -> u64 {
+    pub fn least_limit_ms(&self) -> u64 {
         let Shape { provers, interval_ms, proof_ms: (_, proof_ms), .. } = self.shape;
         let has_enough = provers as u64 > proof_ms.div_ceil(interval_ms);
         proof_ms * if has_enough { 1 } else { 2 } + 5 * interval_ms / 2

@@ -53,6 +53,28 @@ struct Run {
 }
 
 pub fn run(seed: u64) -> World {
+    play(seed, |_| {}, false)
+}
+
+/// The same under the shortest time to settle, while the provers stall now and then. Returns how many
+/// misses came while a notice waited.
+pub fn run_with_misses(seed: u64) -> usize {
+    let (mut has_limit, mut misses, mut joint) = (false, 0, 0);
+    let stall = |world: &mut World| {
+        has_limit = has_limit || world.set_limit(world.least_limit_ms());
+        let before = std::mem::replace(&mut misses, world.promises.list.deadlines.misses);
+        joint += usize::from(before < misses && !world.promises.notices.is_idle());
+        if world.now_ms.is_multiple_of(7_000) {
+            let (until_ms, nodes) = (world.now_ms + world.least_limit_ms(), world.nodes.iter_mut());
+            let provers = nodes.filter(|it| it.name.starts_with("prover"));
+            provers.for_each(|it| it.until.paused_ms = until_ms);
+        }
+    };
+    play(seed, stall, true);
+    joint
+}
+
+fn play(seed: u64, mut each_tick: impl FnMut(&mut World), loses_blocks: bool) -> World {
     let trouble = TROUBLES[seed as usize % TROUBLES.len()];
     let drawn = Shape::drawn(seed);
     let builders = if trouble == Trouble::None { 1 } else { 3 };
@@ -75,10 +97,11 @@ pub fn run(seed: u64) -> World {
             run.wallet_acts();
         }
         run.make(trouble);
+        each_tick(&mut run.world);
         run.world.run_idle(TICK_MS);
     }
     let mut world = run.world;
-    if trouble == Trouble::None {
+    if trouble == Trouble::None && !loses_blocks {
         let excused = &world.promises.notices.excused;
         let is_usual = |it: &Excuse| matches!(it, Excuse::Creation | Excuse::Commit);
         assert!(excused.keys().all(is_usual), "P8: banks alone caused {excused:?}");

@@ -134,6 +134,12 @@ fn seeds_keep_every_promise_and_predict_rightly_while_banks_aim_their_edits_at_l
     assert!(is_covered || is_chosen, "some cause of a wrong prediction never arose");
 }
 
+#[test]
+fn seeds_keep_every_promise_while_notices_wait_through_a_missed_deadline() {
+    let (runs, is_chosen) = run_seeds_or("0..16", hostile_banks::run_with_misses);
+    assert!(runs.iter().sum::<usize>() > 0 || is_chosen, "no notice waited through a miss");
+}
+
 /// Only every second seed is played.
 #[test]
 fn seeds_finish_with_every_parameter_at_either_end_of_its_range() {
