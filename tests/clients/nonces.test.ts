@@ -100,11 +100,9 @@ test("when a nonce manager skips a nonce, the status names it at once", async ()
   const manager = new NonceManager(wallet);
   await assert.rejects(manager.sendTransaction(badLeg), { reason: /allocation_missing/ });
   const { hash } = await manager.sendTransaction({ to: PAYEE });
-  assert.deepEqual(await status(hash), {
-    status: "accepted",
-    waitingFor: "nonce",
-    nextNonce: "0x0",
-  });
+  const { acceptedAt, ...told } = await status(hash);
+  assert.match(acceptedAt, /^0x[\da-f]+$/);
+  assert.deepEqual(told, { status: "accepted", waitingFor: "nonce", nextNonce: "0x0" });
   await wallet.sendTransaction({ to: wallet.address, nonce: 0 });
   assert.equal((await receipt(hash)).status, "0x1");
 });
