@@ -39,3 +39,17 @@ Seconds of all traffic that expire, in a model of the rules. It found no fault i
 - **What the last final block had deferred is not spared.** It lies in the spared part of the log, but may have been called expired, and a replay on another state can find it light and run it. Giving such calls no early answer would not do, since a block that defers one can commit after it has expired. So each block's record of refusals also names them.
 - **Only a commit that somebody heard counts.** A block that was confirmed, or whose submission is in the archive, may have missed its deadline.
 - **The times of acceptance are in the manifest,** as a digest. Otherwise a peer could forge them in the history that it serves.
+
+## What has been shown
+
+The simulation has each case of the table above that should be free, and checks deadlines under random faults, restores and notices. On real processes, one small run of the bench had 300 transactions a second, 2 s proofs and a limit of 10 s, on four cores of a busy machine. Every prover was dead for 25 s.
+
+| | |
+| --- | --- |
+| Expired | 7,516 of 15,120, in 3 misses |
+| From `finalBy` until a subscriber heard `expired`, for 6,282 | 66 ms at p50, 280 ms at p99, 371 ms at most |
+| The head moved after the provers returned | 2.2 s |
+
+That run also found that the bench blamed each expiry on a leg.
+
+These have not been run: `workloads/faults/deadlines.toml`, at 30,000 a second; the sweep of lost machines and a rolling restart with 5 s proofs and 10 s; a lost site with 40 s; and a timed comparison with the setting off. With it off, each block still hashes its times of acceptance, and history stores one for each outcome.
