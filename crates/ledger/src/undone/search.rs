@@ -159,12 +159,14 @@ impl<'a> Search<'a> {
     /// The newest blocks' refusals get the room first. It also gives [`Findings::last`].
     async fn collect(&self, chain: &Chain) -> (News, Vec<Gap>, (u64, u64)) {
         let (evidence, chain) = (self.evidence.clone(), chain.clone());
+        let has_deadlines = self.survivors.mark_ms() > 0
+            || self.sources.replica.read(|ledger, _| ledger.deadlines().is_some());
         let (blocks, mut gaps, last) = blocking(move || {
             let evidence = evidence.lock();
             let undone = evidence.undone(&chain);
             let (newest, head) = (undone.blocks.first(), chain.head());
             let last = newest.map(|(_, it)| (it.number, it.timestamp_s));
-            let spared = evidence.last_committed(&chain).map(|(hash, _)| hash);
+            let spared = evidence.last_committed(&chain).filter(|_| has_deadlines).map(|it| it.0);
             let blocks = undone.blocks.into_iter().map(|(hash, it)| (it, Some(hash) == spared));
             let refusing = blocks.filter(|(it, is_last)| {
                 *is_last || !it.refused.is_empty() || !it.objects.is_empty()
