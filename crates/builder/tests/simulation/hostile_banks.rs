@@ -59,12 +59,21 @@ pub fn run(seed: u64) -> World {
 /// The same under the shortest time to settle, while the provers stall now and then. Returns how many
 /// misses came while a notice waited.
 pub fn run_with_misses(seed: u64) -> usize {
-    let (mut has_limit, mut misses, mut joint) = (false, 0, 0);
+    let (mut has_limit, mut ticks, mut misses, mut joint) = (false, 0, 0, 0);
+    let mut was_waiting = false;
     let stall = |world: &mut World| {
         has_limit = has_limit || world.set_limit(world.least_limit_ms());
         let before = std::mem::replace(&mut misses, world.promises.list.deadlines.misses);
-        joint += usize::from(before < misses && !world.promises.notices.is_idle());
-        if world.now_ms.is_multiple_of(7_000) {
+        joint += usize::from(before < misses && was_waiting);
+        was_waiting = !world.promises.notices.is_idle();
+        // Notices wait longer for a builder that stutters.
+        if world.now_ms.is_multiple_of(400) {
+            let (until_ms, nodes) = (world.now_ms + 300, world.nodes.iter_mut());
+            let builders = nodes.filter(|it| it.name.starts_with("builder"));
+            builders.for_each(|it| it.until.paused_ms = until_ms);
+        }
+        ticks += 1;
+        if ticks % 300 == 50 {
             let (until_ms, nodes) = (world.now_ms + world.least_limit_ms(), world.nodes.iter_mut());
             let provers = nodes.filter(|it| it.name.starts_with("prover"));
             provers.for_each(|it| it.until.paused_ms = until_ms);

@@ -135,9 +135,9 @@ fn seeds_keep_every_promise_and_predict_rightly_while_banks_aim_their_edits_at_l
 }
 
 #[test]
-fn seeds_keep_every_promise_while_notices_wait_through_a_missed_deadline() {
+fn seeds_keep_every_promise_when_a_deadline_is_missed_while_notices_wait() {
     let (runs, is_chosen) = run_seeds_or("0..16", hostile_banks::run_with_misses);
-    assert!(runs.iter().sum::<usize>() > 0 || is_chosen, "no notice waited through a miss");
+    assert!(runs.iter().sum::<usize>() > 0 || is_chosen, "no miss came while a notice waited");
 }
 
 /// Only every second seed is played.
