@@ -294,7 +294,11 @@ impl Drop for Version {
         };
         let end = own + 1 + later.iter().take_while(idle).count();
         if own == 0 {
-            let _garbage = contents.with_upgraded(|it| Vec::from_iter(it.past.drain(..end)));
+            let _garbage = contents.with_upgraded(|it| match end == it.past.len() {
+                // Most contracts are seldom written, and should keep no room for lists.
+                true => std::mem::take(&mut it.past),
+                false => Vec::from_iter(it.past.drain(..end)),
+            });
             return drop(contents);
         }
         let held = own - 1 - contents.past[..own].iter().rev().take_while(idle).count();

@@ -183,7 +183,7 @@ fn token(slots: std::ops::Range<u64>, value: u64) -> Changes {
     Changes { accounts, code: Vec::new() }
 }
 
-/// Spans are cut by the newest version's pages, which say little about such an old one.
+/// The newest version's pages say little about such an old one.
 #[test]
 fn an_old_versions_image_is_whole_although_its_storage_has_since_grown_or_gone() {
     for (count, later, value) in [(30, 30..150_000, 1), (150_000, 1..150_000, 0)] {
@@ -212,4 +212,22 @@ fn a_large_contract_that_was_deleted_and_made_again_keeps_all_its_new_slots_and_
     let read =
         pool.install(|| versions[1].0.read_deltas(deltas.iter().map(|it| Ok(it.as_slice()))));
     assert_eq!(read.unwrap().root(), versions[3].1.root());
+}
+
+/// The newest version's pages decide the cuts, so an old version's span may have none of a contract's slots.
+#[test]
+fn an_image_is_read_whole_although_most_of_its_spans_are_empty() {
+    let (empty, contract) = (State::default(), keccak256(address(0)));
+    let state = empty.apply(&token(0..5, 1));
+    let cuts = (1..=255).map(|byte| Some((contract, B256::repeat_byte(byte))));
+    let starts = [(B256::ZERO, B256::ZERO)].into_iter().chain(cuts.clone().flatten());
+    let spans = |out: &mut Vec<u8>| {
+        starts.zip(cuts.chain([None])).try_for_each(|ends| {
+            let span = postcard::from_bytes(&postcard::to_stdvec(&ends).unwrap()).unwrap();
+            state.encode_span(&span).map(|frame| out.extend(frame))
+        })
+    };
+    let image = bytes(|out| state.write_around(&empty, out, spans));
+    assert_eq!(Oracle::default().read_delta(&image[..]).unwrap().root(), state.root());
+    assert_eq!(empty.read_delta(&image[..]).unwrap().root(), state.root());
 }
