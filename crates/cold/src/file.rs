@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 
 use crate::{
     folder::{Shared, check_room},
-    format::{CHECKSUM_BYTES, Outline, Span},
+    format::{CHECKSUM_BYTES, ObjectRange, Outline},
 };
 
 /// Half of the calls that an archive takes at once, so that a read which waits gets a turn.
@@ -159,7 +159,7 @@ impl RunFile {
     }
 
     /// A block's content. It may block.
-    pub(crate) fn block(self: &Arc<Self>, span: Span) -> io::Result<Bytes> {
+    pub(crate) fn block(self: &Arc<Self>, span: ObjectRange) -> io::Result<Bytes> {
         let (id, object) = (self.run.id, self.outline()?.objects[span.object as usize]);
         let (offset, check) =
             (object.offset + u64::from(span.offset), move |it| span.check(id, it));

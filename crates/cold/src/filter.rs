@@ -3,7 +3,7 @@
 
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use crate::format::{CHECKSUM_BYTES, Span};
+use crate::format::{CHECKSUM_BYTES, ObjectRange};
 
 const BLOCK_BYTES: usize = 128;
 const CONTENT_BYTES: usize = BLOCK_BYTES - CHECKSUM_BYTES;
@@ -35,9 +35,9 @@ impl KeyHash {
     }
 
     /// The block of `filter` that judges this key.
-    pub fn span_in(self, filter: Span) -> Span {
+    pub fn span_in(self, filter: ObjectRange) -> ObjectRange {
         let before = self.block(filter.len as usize / BLOCK_BYTES) * BLOCK_BYTES;
-        Span { offset: filter.offset + before as u32, len: BLOCK_BYTES as u32, ..filter }
+        ObjectRange { offset: filter.offset + before as u32, len: BLOCK_BYTES as u32, ..filter }
     }
 
     pub fn passes(self, block: &[u8]) -> bool {
@@ -46,12 +46,12 @@ impl KeyHash {
 }
 
 /// Appends the filter of these keys to the object with this number.
-pub fn push(id: u64, (number, object): (u32, &mut Vec<u8>), keys: &[KeyHash]) -> Span {
+pub fn push(id: u64, (number, object): (u32, &mut Vec<u8>), keys: &[KeyHash]) -> ObjectRange {
     let (count, offset) = (keys.len().div_ceil(KEYS_PER_BLOCK), object.len() as u32);
     let mut blocks = vec![[0; CONTENT_BYTES]; count];
     for key in keys {
         key.bits().for_each(|(byte, mask)| blocks[key.block(count)][byte] |= mask);
     }
-    blocks.iter().for_each(|block| _ = Span::push(id, (number, object), block));
-    Span { object: number, offset, len: (count * BLOCK_BYTES) as u32 }
+    blocks.iter().for_each(|block| _ = ObjectRange::push(id, (number, object), block));
+    ObjectRange { object: number, offset, len: (count * BLOCK_BYTES) as u32 }
 }

@@ -23,7 +23,7 @@ pub const OUTLINE: u32 = u32::MAX;
 
 /// Where some blocks lie.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Span {
+pub struct ObjectRange {
     pub object: u32,
     pub offset: u32,
     pub len: u32,
@@ -33,8 +33,8 @@ pub struct Span {
 pub struct Part {
     pub first: Bytes,
     pub last: Bytes,
-    pub index: Span,
-    pub filter: Span,
+    pub index: ObjectRange,
+    pub filter: ObjectRange,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -53,7 +53,7 @@ impl Outline {
     }
 }
 
-impl Span {
+impl ObjectRange {
     /// Appends a block to the object with this number, in the run `id`.
     pub fn push(id: u64, (number, object): (u32, &mut Vec<u8>), content: &[u8]) -> Self {
         let len = (content.len() + CHECKSUM_BYTES) as u32;

@@ -17,7 +17,7 @@ use crate::{
     RunFile, RunFolder,
     filter::{self, KeyHash},
     folder::check_room,
-    format::{OUTLINE, Outline, Part, Span, push_row},
+    format::{OUTLINE, ObjectRange, Outline, Part, push_row},
 };
 
 /// A row that is found costs one page and one index, which these make about equally long.
@@ -97,7 +97,7 @@ impl Writer<'_> {
     fn end_page(&self, part: &mut OpenPart) {
         if !part.page.is_empty() {
             let object = (self.outline.objects.len() as u32, &mut part.object);
-            let span = Span::push(self.id, object, &std::mem::take(&mut part.page));
+            let span = ObjectRange::push(self.id, object, &std::mem::take(&mut part.page));
             push_row(&mut part.index, &part.last, &encode(&span));
         }
     }
@@ -109,7 +109,8 @@ impl Writer<'_> {
         self.end_page(part);
         let next = OpenPart { last: part.last.clone(), ..OpenPart::default() };
         let OpenPart { mut object, index, keys, first, last, .. } = std::mem::replace(part, next);
-        let index = Span::push(self.id, (self.outline.objects.len() as u32, &mut object), &index);
+        let index =
+            ObjectRange::push(self.id, (self.outline.objects.len() as u32, &mut object), &index);
         let written = self.write(&object)?;
         self.outline.objects.push(written);
 
@@ -144,7 +145,7 @@ impl Writer<'_> {
     pub fn finish(mut self) -> io::Result<Arc<RunFile>> {
         self.end_filters()?;
         let mut object = Vec::new();
-        Span::push(self.id, (OUTLINE, &mut object), &encode(&self.outline));
+        ObjectRange::push(self.id, (OUTLINE, &mut object), &encode(&self.outline));
         let (outline, objects) = (self.write(&object)?, self.outline.objects.len() as u32 + 1);
         self.folder.adopt(&self.path, Run { id: self.id, objects, outline })
     }
