@@ -76,7 +76,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [executor-interface](executor-interface.md) | The rules run over one interface, with a serial executor as the reference. | |
 | [execution-speed](execution-speed.md) | Where execution's time goes, and why reading ahead was first left out. | Reading ahead: [rate-on-dedicated-machines](rate-on-dedicated-machines.md) |
 | [rehearsing-transactions](rehearsing-transactions.md) | Other threads execute transactions speculatively for the one that executes the chain. | Its structure: [executor-interface](executor-interface.md). The state that it reads: [layers-and-speculation](layers-and-speculation.md) |
-| [state-trie](state-trie.md) | State is a copy-on-write trie, whose versions share nodes. | Its leaves: [packed-leaves](packed-leaves.md) |
+| [state-trie](state-trie.md) | State is a copy-on-write trie, whose versions share nodes. | Overturned by [state-in-place](state-in-place.md) |
 | [packed-leaves](packed-leaves.md) | Small leaves share a bucket, which is hashed whole. | |
 | [layers-and-speculation](layers-and-speculation.md) | Writes go to immutable layers that other threads speculate on, and a block is sealed while its child runs. | |
 | [learnt-paths](learnt-paths.md) | Legs and token transfers replay a recorded run of revm under guards, and stale speculations are mended. | |
@@ -96,7 +96,8 @@ The last column names the later entry that overturned a decision. Where only a p
 | [sums-that-share-a-division](sums-that-share-a-division.md) | Signatures are summed in affine buckets on the lanes, and polls use that sum. | |
 | [rooflines-of-a-large-state](rooflines-of-a-large-state.md) | What a start with 100 million wallets must cost. | |
 | [starting-with-a-large-state](starting-with-a-large-state.md) | Each range of keys has its own thread and its own peer, and the tries are spliced. | |
-| [buckets-that-split-later](buckets-that-split-later.md) | Buckets of 48 leaves keep a wallet under 150 bytes, at a cost to blocks in flight. | |
+| [buckets-that-split-later](buckets-that-split-later.md) | Buckets of 48 leaves keep a wallet under 150 bytes, at a cost to blocks in flight. | Overturned by [state-in-place](state-in-place.md) |
+| [state-in-place](state-in-place.md) | Versions of the state share one copy, in shards, and older ones read through undo lists. | |
 | [whole-numbers-in-doubles](whole-numbers-in-doubles.md) | Curve arithmetic in doubles gained a sixth on a processor that never runs it, and nothing on one that does. | |
 
 ## Replication
