@@ -106,3 +106,15 @@ Of about 2.76 million sends, release 0.5.0 finalized 1.13, 1.11 and 1.13 million
 My time limit ended all six runs before their reports and checks, so they do not say in which phase, or why. I had not rehearsed the file at that size.
 
 Both releases lose the same, so wrong predictions are unlikely to be the cause. At a fifteenth of the size, on four busy cores and with a cut of 14 s, nobody was turned away, and the worst p99 was 1.6 s over the floor.
+
+A smaller copy shows the loss: 9,000 transactions and 1,080 edits a second, 300,000 wallets and 30,000 allocations, with the site cut off for good at 6 s. These are single runs of test builds on four shared cores.
+
+| Build | Finalized a second, before the cut | In the 5 s after it | In the next 15 s | Wrong predictions |
+| --- | --- | --- | --- | --- |
+| With notices | 9,006 | 5,089 | 3,179 | 0 |
+| Also with the gate's allowance for an election (`d8f35347`) | 9,005 | 4,550 | 3,550 | 0 |
+
+The rest were shed as `overloaded`, although the two cores that I sampled were a sixth idle and sealing took only 0.4 s. The second run's drain was 5 s, and it failed P4 with 149 transactions open. They were probably queued behind shed nonces, which takes 30 s to time out, but I did not confirm that.
+
+So the next limit is in admission, at the one rpc node that survives. It settles just under the 4,000 a second below which the gate heeds no delay, which may also be why the workload of 5,000 passes.
+I have not found which queue closes the gate. About 50,000 sends were in doubt for a time, so one guess is that the generator sends those again in bursts. Another is that the smaller windows of a gate that is shedding keep it shedding.
