@@ -37,10 +37,28 @@ This is sound only because such a row never changes. The ledger's tests now fail
 | A restore keeps its snapshot's list, and drops the later entries' changes to it. | Replaying the list too | Those rows are hot after the replay. So an older snapshot gets round an object that is lost. |
 | A read that cannot get its row waits. | Counting a filter's "perhaps" as "settled" | Replicas would differ once the object was back. |
 
+## What it gains
+
+The test `times_at_an_age` stops a real chain of three ledger replicas, gives it the IDs, and lets it store a snapshot on SeaweedFS. It then destroys every folder, restores the chain, and wipes a follower. After each step a new withdrawal must settle, or an old one be refused.
+
+These are test builds at optimisation level 1. The two ran side by side on four cores of a machine with a load of about 55, and not alternately on a quiet one. The earlier build also lacks the other changes of the same days. Every run of that series is here.
+
+| | Before, 3 million | Before, 30 million | With runs, 3 million | With runs, 30 million |
+| --- | --- | --- | --- | --- |
+| Both groups restored, s | 5.3, 4.3 | 25.6, 18.2 | 2.3, 1.3, 1.2 | 1.8, 1.3, 1.2 |
+| The next payment final, s | 16.4, 12.3 | 44.7, 32.0 | 12.4, 11.5, 9.5 | 13.1, 11.7, 9.6 |
+| Every replica has every ID, s | 17.3, 13.3 | 45.7, 32.8 | 13.2, 12.7, 10.5 | 16.1, 14.9, 12.3 |
+| A wiped replica ready, s | 0.9, 1.1 | 3.0, 2.5 | 1.4, 1.8, 0.9 | 1.9, 1.4, 1.5 |
+| Checking a new leg, in calls of 64, µs | 30.7, 15.9 | 27.2, 26.8 | 34.2, 17.3, 24.8 | 31.2, 40.5, 21.7 |
+
+So a restore gained 0.7 to 1 s for each million IDs, and now gains nothing that we can measure. We had expected the manual's 3 s, which was taken with a store that throttled. A wiped replica gains little at these sizes, since a gigabyte crosses loopback in two seconds.
+The noise hides any change in a leg's cost, and one of our runs was the slowest of all. These chains had only two or three runs. We have not run 300 million IDs, which would have ten, nor a replica whose memory is smaller than its files.
+
 ## What went wrong
 
 - The first test of a wiped replica found an old ID missing. The Raft log still reached back to genesis, so the replica had replayed that, and the tool had put its IDs only in the tables. The tests now restore the aged chain first.
 - A test that damaged "the large objects" missed the one with its ID, which lay in a run's short last part. It now finds the object by the row's key, and fails if the withdrawal gets any outcome meanwhile.
+- A type of the new crate shared its name with one in `state`, and so failed the check of formats, which follows types by name.
 
 ## What is left
 
