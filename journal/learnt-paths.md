@@ -29,7 +29,31 @@ So does all that sets a slot's price: which slots coincide, and which values are
 
 ## Measurements
 
-One run of `cargo bench -p kestrel-chain --bench execution -- follower 1000000 100000 12 plain`, on four busy cores, took 1.38 µs on the executing thread against 2.17 before, and 7.4 µs of CPU against 8.3.
+This is `cargo bench -p kestrel-chain --bench execution -- follower 10000000 150000 12 TOKEN`: 46% payments, 46% token transfers and 8% withdrawals, with Zipf senders and payees, and no signatures.
+Each run had 8 cores of an idle 32-core AMD EPYC without AVX-512, beside three other runs. The two builds alternated three times. Figures are µs a transaction, as the median and range of 3 to 12 runs.
+"Before" is `cda257f6`, with release 0.5.0's executor and trie. The other rows are `6932161f`, whose trie is updated in place, with a switch added that makes `Kind::of` or `Speculations::mend` give `None`.
+
+| Token | Build | Executing thread | All threads |
+| --- | --- | --- | --- |
+| OpenZeppelin's | Before | 2.12 (1.92 to 2.58) | 17.4 (16.3 to 19.8) |
+| | Neither paths nor mending | 2.00 (1.93 to 2.43) | 16.2 (16.0 to 18.8) |
+| | Paths | 1.65 (1.23 to 1.68) | 15.4 (13.5 to 16.3) |
+| | **Paths and mending** | **1.11** (1.04 to 1.27) | **14.8** (12.8 to 15.8) |
+| The same with a pause and frozen holders, behind a proxy | Before | 2.19 (1.90 to 2.65) | 18.9 (17.4 to 23.3) |
+| | Neither | 2.08 (1.86 to 2.33) | 18.5 (16.7 to 19.5) |
+| | **Both** | **1.31** (1.14 to 1.35) | **15.6** (15.5 to 16.4) |
+| One that reads its gas, and so has no path | Before | 2.02 (1.80 to 2.43) | 16.2 (15.6 to 19.3) |
+| | Neither | 2.00 (1.82 to 2.21) | 16.5 (15.3 to 16.8) |
+| | **Both** | **1.96** (1.89 to 2.19) | **17.9** (16.6 to 18.2) |
+
+So the executing thread takes about half of what it did, where the aim was 0.3, and all threads 0.85, where it was 0.45. The pipeline went from about 360,000 to 480,000 transactions a second.
+Within a build, every switch gave the same last block. The two builds' blocks differ, since version 6's manifest changed between them. The commit of paths alone left that hash as it was.
+
+**The worse result.** With the token that has no path, we expected a small gain from the legs and payments. The executing thread showed none, and all threads took 8% more at the median, within the ranges' overlap.
+We have not found out whether that is noise. One suspect is that such a token is recorded in vain for ever, once in 256 calls, each time on a newly built EVM. Backing off for each kind of call would end that.
+
+**What is left.** A profile of the executing thread is now flat: inserting into the top layer, copying accesses from other cores, undo entries, and hashing each leg for the hold list take about a tenth each. Hashing the tries is the largest cost overall, and on the speculating threads, probing each layer's filter.
+The prototype's dense cells and its one rewind mark for each wave would go after the first of those, and are not built.
 
 ## Checking it
 
@@ -39,7 +63,7 @@ A new path must also repeat the call from which it was made, and the shadow is c
 We switched off 42 guards and checks, one at a time. The first tests caught 33. One of the other nine was implied by its neighbours, and is gone: that a stored value differs from the present one. The other eight got cases of their own, which catch them.
 
 **A wrong guess.** We took a payment to the sender to run no code. Seed 316 had a sender with a delegation, and the shadow's check stopped the recording. Such a sender's calls are now never recorded.
-About 900 seeds have passed, with 1,600 transactions each. A third of those transactions need no EVM.
+About 1,000 seeds have passed, with 1,600 transactions each. A third of those transactions need no EVM.
 
 ## The next ceilings
 
