@@ -58,7 +58,46 @@ A profile of a front with ten reads for each payment is flat: HTTP/2 27%, the ke
 - A front's calls for the head's number, or its header, share one question. A balance cannot be shared, since each wallet reads its own.
 - Each request built and dropped two spare connections, as the defaults of a struct.
 
-These landed together, so their gains are not known apart.
+These landed together, and [gained almost nothing](#what-a-payment-with-ten-reads-costs) at the one rate that was measured.
 
-**Wrong guess.** We expected a refused request to cost 10 to 15 µs, which would have allowed 75% at three times with two of them. It costs about 32 µs on a full core.
+**Wrong guess.** We expected a refused request to cost 10 to 15 µs, which would have allowed 75% at three times with two of them. Going by the rate that a full front kept, it costs 25 to 35 µs.
 The next step is to serve small streams inside their connection's task. Threads that owned their connections [once gave 15%](cost-of-a-stock-payment.md#a-second-attempt-at-300-µs).
+
+## Measurements
+
+Release builds of 0.5.0 and of `8674aba8`, on a 32-core AMD EPYC virtual machine without AVX-512. The two ran side by side, and not alternately, on cores that were swapped for the second run. Other clusters used the rest of the machine. Every run is listed, in order.
+**The collapse is gone, but every aim for the rate, the wait and the cost was missed.** No change was measured by itself.
+
+### An overload
+
+`stock-overload.toml` with 500,000 wallets, these rates for 8, 10, 10, 10 and 11 s, and a drain of 35 s. The rpc node has one core, and the floor is 4 s. Its capacity was about 3,500 in the first run, and between 2,500 and 3,500 in the others, when the host was busier.
+
+| Offered, a second | | 2,500 | 3,500 | 4,700 | 9,000 | Then 1,500 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Finalized a second | 0.5.0 | 2,489; 2,489; 2,485 | 3,477; 2,129; 1,644 | 1,250; 334; 341 | 114; 27; 8 | 21; 11; 3 |
+| | New | 2,489 in each | 3,456; 2,884; 2,746 | 2,980; 1,816; 2,238 | 1,934; 1,635; 1,845 | 1,489; 1,483; 1,483 |
+| p99 of those behind no nonce, s | 0.5.0 | 4.1; 4.2; 4.4 | 6.8; 74.7; 10.5 | 77.6; 71.4; 66.5 | 68.3; 63.1; 59.0 | 59.0; 53.3; 48.3 |
+| | New | 4.1; 4.1; 4.3 | 10.8; 13.2; 12.1 | 12.6; 11.0; 12.5 | 9.7; 7.4; 7.2 | 4.3; 4.1; 4.1 |
+| p99 to hear of being turned away, s | New | Nobody | 8.0; 7.6; 7.2 | 7.0; 1.8; 6.8 | 1.2; 0.9; 0.7 | 0.2; 0.2; 0.3 |
+
+The new build broke no promise, and turned away 59 to 117 wallets after the load had fallen. Release 0.5.0 left 900 to 2,263 payments open at the end of the drain, and each of its runs also reported one breach of P8, which we did not look into.
+
+**Waits are longest in the mildest overload,** and the turnstile allows only 800 ms. So there is another queue, behind it or before it, which we did not find. A guess is that the turnstile sees only the request threads, and lets in more than the node's other threads can follow on the same core. That is the next bottleneck.
+
+One earlier run, before HTTP/2 was driven directly, put a front on one core. Offered 3,500, 6,000, 13,000 and then 1,500, it finalized 2,536, 3,562, 1,265 and 1,479, with a worst p99 of 5.3 s. We cannot explain the first of those. A full chain was not tried.
+
+### A stall
+
+One run of `stock-stall.toml` at 1,500 a second, with polls slowed. Our own time limit stopped it before its checks, 140 s after it began. Of about 135,000 payments, 104,563 were final, 28,330 had been turned away or refused, and 1,545 were still open.
+So it **turns away about a fifth, against an aim of 1%.** The first run had another rate, so the gain from slowing the polls is not known.
+
+### What a payment with ten reads costs
+
+`stock-reads.toml` at 700 a second with 200,000 wallets, on four cores for each cluster. These are µs of CPU for a payment.
+
+| | Front | Rpc node | Both |
+| --- | --- | --- | --- |
+| 0.5.0 | 1,121; 1,287; 1,326 | 683; 802; 828 | 1,804; 2,089; 2,154 |
+| New | 1,157; 1,314; 1,309 | 661; 769; 765 | 1,818; 2,083; 2,074 |
+
+The rpc node gained 3 to 8% in each pair, and the whole nothing. The aim was half. At this rate a message has few reads to share anything, and a higher rate was not measured.
