@@ -28,3 +28,27 @@ A profile after the first fixes showed a fifth: rcgen's default key is on P-384 
 | **HTTP/2 by ALPN, and a timeout of 30 s in the manual** | Chosen. Over HTTP/2 a timeout only resets a stream. The client packages wait 35 s, and a synchronous send has one handshake too. |
 
 The first three were judged by reading, and not built. Stock viem over HTTP/1.1 still connects twice, and resumes its session the second time.
+
+## What it gained
+
+Stock viem wallets made 500 payments a second for 25 s, each with ten reads and a TLS connection of its own, at one rpc node. Proofs took 15 s, and senders were Zipf 0.6 over 100,000 wallets. The generator offered a browser's groups.
+Each release ran with its generator on four cores of a 32-core machine, at the same time as the other and beside four more clusters.
+
+| Release | The rpc node's CPU for a payment | Worst-window p99 | Checks |
+| --- | --- | --- | --- |
+| 0.5.0 | 6,050 and 6,173 µs | 29.2 and 27.4 s | Calls failed in both runs, and the first was void. |
+| This code | 2,901 and 2,965 µs | 17.1 s in both | Passed, with no failed call |
+
+That is 0.48 of the old cost, and **misses** the aim of 0.4. It is two runs and not three. Release 0.5.0 was short of CPU, so its figure includes repeated calls, and the new code has the other changes to a call's path too.
+
+**Each change's own gain was not measured.** The build that could switch each one off was made from the wrong file, and did not compile. These are the only figures for parts:
+
+| Part | Figure | From |
+| --- | --- | --- |
+| aws-lc with its default groups, in place of `ring` | A full handshake fell from 2,013 to 1,047 µs. | The prototype, on another machine |
+| All of it, with a P-256 certificate | A full handshake by Node.js took 627 µs. | One run of a test build on busy cores |
+| A P-384 certificate's signature | About 5% of the node's CPU | One profile of a test build, before the key was changed |
+| The floor | A server that only answers a payment's four calls took 229 µs, and 765 with X25519. | The prototype, on another machine, with no reads |
+
+In that profile, cryptography and rustls together were about a fifth of the node's CPU, and the kernel a quarter. So most of what is left is the fourteen calls and the second connection, and not the handshake.
+The next steps are to measure the parts at a rate that both releases carry, and to measure a wallet with one handshake.
