@@ -25,3 +25,14 @@ The figure travels in the time to apply, so the format is unchanged, and a follo
 
 A group of three whose leader was stopped for 65 ms of every 100 had another within 3 s of the test's start, in three runs of three. Without the change it had none after 90 s, in three of three.
 On four cores of a machine with a load average of about 55, a test build played 3,000 a second for 50 s, and the log's leader was slowed near the end. That was the only election in either group, and the worst 10 s were 0.35 s over the floor.
+
+Release 0.5.0 and `d59e28cf` then alternated on one 32-core AMD EPYC without AVX-512, under one generator, at 62,000 a second. They played the slowed log leader of `leaders-at-a-peak.toml`, and the newer build also the slowed lead builder after it.
+That build has the gate's allowance, notices and cheaper execution too, so these figures are not this change's alone. No run broke P1 to P8.
+
+| Build | Slowed | Worst 10 s over the floor | Turned away, of 744,000 | Elections in the log |
+| --- | --- | --- | --- | --- |
+| 0.5.0 | The log's leader | +0.78; +0.82; +0.78 s | 71,905; 43,101; 60,432 | 0; 1; 0 |
+| `d59e28cf` | The log's leader | +0.70; +0.30; +0.20 s | 0; 0; 0 | 1; 1; 1 |
+| `d59e28cf` | The lead builder | +0.75; +0.51; +0.23 s | 0; 0; 0 | |
+
+The rate is 80% of the highest of release 0.5.0. The newer build's own highest rate was not measured, and no run played all nine faults.
