@@ -116,5 +116,17 @@ A smaller copy shows the loss: 9,000 transactions and 1,080 edits a second, 300,
 
 The rest were shed as `overloaded`, although the two cores that I sampled were a sixth idle and sealing took only 0.4 s. The second run's drain was 5 s, and it failed P4 with 149 transactions open. They were probably queued behind shed nonces, which takes 30 s to time out, but I did not confirm that.
 
-So the next limit is in admission, at the one rpc node that survives. It settles just under the 4,000 a second below which the gate heeds no delay, which may also be why the workload of 5,000 passes.
-I have not found which queue closes the gate. About 50,000 sends were in doubt for a time, so one guess is that the generator sends those again in bursts. Another is that the smaller windows of a gate that is shedding keep it shedding.
+We first took this for a limit of admission at the rpc node that survives. The guesses were bursts of resends, a shedding gate whose smaller windows keep it shedding, and the wait for holds. **All three were wrong.**
+
+These are single runs of `d59e28cf`, with the site cut off for good. The first two had a test build that printed the gate's state twice a second, and other tests ran beside the first.
+
+| Offered a second | Cores | Finalized a second, from 5 s after the cut | Reported as `overloaded` | The rpc node that survived |
+| --- | --- | --- | --- | --- |
+| 9,000 | 8 | 8,985 | 955, all within 5 s of the cut | No sample that we read had its gate shedding. |
+| 30,000 | 24 | 10,311 | About 391,000 | None of 55 samples had its gate shedding. |
+| 30,000, release build | 32 | Not reported | About 390,000 | Its counters showed no shed send, and no budget without room. |
+
+So the sheds come from the only other rpc node, which is at the lost site. The generator still reaches it, and it fails `/ready`, but the batching generator never asks that. It gives a shed send up, and does not try it elsewhere.
+Below 4,000 a second a gate sheds nothing, so such a node says `in doubt`, and the generator does move on. That would explain why the workload of 5,000 passes. We did not read that node's own counters.
+
+Two things follow, and neither is built. A node that is cut off should not call itself overloaded, and the generator should leave a node that is not ready, as a balancer would. Until then, the rate after a lost site is **unmeasured** at this size.
