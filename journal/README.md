@@ -79,6 +79,7 @@ The last column names the later entry that overturned a decision. Where only a p
 | [state-trie](state-trie.md) | State is a copy-on-write trie, whose versions share nodes. | Overturned by [state-in-place](state-in-place.md) |
 | [packed-leaves](packed-leaves.md) | Small leaves share a bucket, which is hashed whole. | |
 | [layers-and-speculation](layers-and-speculation.md) | Writes go to immutable layers that other threads speculate on, and a block is sealed while its child runs. | |
+| [the-cost-moved-to-the-replicas](the-cost-moved-to-the-replicas.md) | Followers take up to a quarter less CPU than in release 0.5.0, and the ledger and the log about a third more. | |
 | [learnt-paths](learnt-paths.md) | Legs and token transfers replay a recorded run of revm under guards, and stale speculations are mended. | |
 | [batch-signatures](batch-signatures.md) | Verifiers check signatures in batches, against the keys in the log. | The sum: [cheaper-verifiers](cheaper-verifiers.md) |
 | [cheaper-verifiers](cheaper-verifiers.md) | Signatures are summed on vector lanes, a participant's second verifier executes nothing, and one participant runs the reference code. | |
