@@ -5,7 +5,17 @@
 import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import solc from "solc";
 
-const contracts = ["Gateway", "GatewayV1", "GatewayV2", "DevToken", "DevPayout", "DevApps", "Probe", "UnknownToken"];
+const contracts = [
+  "Access",
+  "Gateway",
+  "GatewayV1",
+  "GatewayV2",
+  "DevToken",
+  "DevPayout",
+  "DevApps",
+  "Probe",
+  "UnknownToken",
+];
 // With these, the CREATE2 deployer gives each entry point its usual address.
 const entryPointSalts = {
   "07": "90d8084deab30c2a37c45e8d47f49f2f7965183cb6990a98943ef94940681de3",

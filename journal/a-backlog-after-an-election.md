@@ -1,5 +1,8 @@
 # The backlog after an election
 
+- **Topic:** Wallets and the public ports
+- **Summary:** A queue at the gate may also hold what its server has lately fallen short of its usual pace.
+
 **Problem.** In release 0.5.0, near a small machine's highest rate, a frozen lead builder turned 41,225 of 240,000 sends away, a frozen ledger leader 28,476, and a slowed log leader 14,017. Each fault lasted 5 s, and an election takes about half a second.
 
 The gate let a queue hold a fixed time's worth of work, and let a send wait 700 ms more. At 80% of the highest rate, a backlog takes four times as long to work off as it took to build. One wait in vain then started the shedding, which cuts both allowances at once.

@@ -1,5 +1,8 @@
 # A batch is judged in order, by one function
 
+- **Topic:** Wallets and the public ports
+- **Summary:** One function keeps a batch's order, a rejection is confirmed before anything passes it, and a shed send stops the rest.
+
 ## The problem
 
 Six fixes to batches had each added an exception to the one before, and two more bugs were then found in release 0.5.0 by a model that checked a recorded load against the promises.

@@ -1,5 +1,8 @@
 # A bench of a hundred million wallets
 
+- **Topic:** Measurements
+- **Summary:** Addresses in batches, balances of the touched wallets, and PSS.
+
 **The problem.** Two steps of the bench grew with the population, whatever the run did. The devnet and the generator each derived every address with libsecp256k1, at an estimated 20 µs, which is over half an hour of CPU for 100 million.
 The generator also read every balance through `eth_call`, before the run and after it.
 

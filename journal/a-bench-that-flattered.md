@@ -1,5 +1,8 @@
 # A bench that flattered the product
 
+- **Topic:** Testing
+- **Summary:** The bench follows viem call for call, and slows a builder from outside. It has the baselines of release 0.5.0 under an overload and with a site lost.
+
 ## The problem
 
 Two models that studied release 0.5.0 found collapses that `kestrel bench` could not show.

@@ -1,5 +1,8 @@
 # A cache before the allocator
 
+- **Topic:** Execution and state
+- **Summary:** Each thread reuses its last small blocks. jemalloc and snmalloc were no faster.
+
 **Problem.** The allocator took a tenth of every role in a profile of release 0.3.0. Its hottest function was the seven instructions that pop a free list, so the time was cache misses. mimalloc reuses a freed block
 only once the page's older free blocks are used up, and in a large heap those are cold. So even a buffer that lives for a microsecond starts with a miss.
 

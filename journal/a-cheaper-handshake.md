@@ -1,5 +1,8 @@
 # A cheaper handshake
 
+- **Topic:** Wallets and the public ports
+- **Summary:** The public port uses aws-lc without P-384, tickets and ALPN.
+
 A model that stressed release 0.5.0 found that TLS was two thirds of a payment's cost: 4,421 µs of an rpc node's CPU, against 1,504 without it, at 200 payments a second. There were four causes.
 
 - rustls chooses P-384 whenever a client lists it, unless the client also lists a post-quantum group. `ring` has only generic code for that curve, which took 60% of the node's CPU. Browsers and OpenSSL send no key for it, so it also cost a round trip.

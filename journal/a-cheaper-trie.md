@@ -1,5 +1,8 @@
 # A cheaper trie update
 
+- **Topic:** Execution and state
+- **Summary:** An update works on 128 changes at a time. The counts of owners stay.
+
 **Problem.** Updating and freeing the trie is a third of a verifier ([the profile](rooflines-of-the-executing-nodes.md#the-profile)). Copying a branch raises the count of each child and reads its hash, and freeing the old
 branch lowers each count: about ten siblings for each changed leaf. The profile showed that encoding a branch missed the cache on those hashes, although they had been prefetched and counted.
 

@@ -1,5 +1,8 @@
 # A commit of 64,000 legs
 
+- **Topic:** Legs and the hold list
+- **Summary:** A commit carries no legs, settles them at once, and writes their records in slices.
+
 **Problem.** At 400,000 tx/s Harrowgate holds 32,000 legs a second and commits 64,000 at once, beside 12,000 edits a second. An edit should be answered within
 100 ms at p99. A stall of S ms every 2 s gives a p99 of about S, since the usual answer takes as long as the 20 ms that p99 leaves out. So the budget for
 everything that a commit makes an edit wait for is under 1.5 µs a leg.

@@ -1,5 +1,8 @@
 # A connection without buffers
 
+- **Topic:** Wallets and the public ports
+- **Summary:** Read small, plain requests without hyper, and give it the connection at the first that is not.
+
 **Problem.** A wallet that waits for its receipt took 22 KiB, and the aim was 16. hyper gives each HTTP/1 connection two buffers of 8 KiB, with no setting below that.
 
 | Option | Verdict |

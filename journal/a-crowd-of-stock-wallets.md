@@ -1,5 +1,9 @@
 # A crowd of stock wallets
 
+- **Topic:** Wallets and the public ports
+- **Summary:** New connections, and the calls that begin a payment, reach the request threads a few at a time.
+- **Overturned by:** Its figures for an overload: [a-bench-that-flattered](a-bench-that-flattered.md)
+
 **Problem.** [The gate](a-gate-steered-by-delay.md) was built for batches, where a refusal costs a hash. A stock wallet that it sheds has already cost a connection, a fill and two replies.
 Two cores that carried about 2,000 such wallets a second committed 1,050 when offered 6,000, and accepted payments waited 18 s over the floor.
 

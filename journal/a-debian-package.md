@@ -1,5 +1,8 @@
 # A Debian package and a dashboard
 
+- **Topic:** Testing
+- **Summary:** One script packs the guided binary for Debian, and restarts nothing. The dashboard's queries run against a real Prometheus.
+
 **Problem.** An operator had to copy a unit out of the manual, make its user, and build the binary on each kind of host. The release archive had the plain build, though the profile-guided one uses about a tenth less CPU. There were alerts, but nothing to look at when one fired.
 
 | Option | Result |

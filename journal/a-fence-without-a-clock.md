@@ -1,19 +1,23 @@
 # Fencing abandoned appends without a clock
 
+- **Topic:** Wallets and the public ports
+- **Summary:** A rejection commits a mark and then a barrier, which voids abandoned appends.
+- **Overturned by:** Its pause and spacing: [rejections-in-one-commit](rejections-in-one-commit.md)
+
 **Problem.** A rejection tells a wallet that its transaction is not accepted, so the wallet may sign the payment again at another nonce. But an earlier copy that was in doubt may still be on its way to the log.
 Release 0.3.0 gave each append a deadline on the log's clock, and answered `in doubt` only after that deadline had passed on the rpc node's own clock. If the log's clock ran over 1% slow, the copy could land after the rejection.
 A test that stops the log's clock showed this every time.
 
 | Option | Result |
 | --- | --- |
-| A fence for each rejected transaction, raised at once | [Built earlier](three-limits-of-a-wallets-answers.md). A client that kept resending to a full node voided every append of a node 30 ms away: up to 197 of 200 sends were in doubt. |
+| A fence for each rejected transaction, raised at once | [Built earlier](bugs/three-limits-of-a-wallets-answers.md). A client that kept resending to a full node voided every append of a node 30 ms away: up to 197 of 200 sends were in doubt. |
 | A barrier that voids appends above some age on the log's clock | An exhaustive model of one append and one rejection broke it in three steps. With retries it broke even on a perfect clock, since a retry is younger than its send. |
 | Have each rejection wait out 5 s of the log's time | Not built. It is safe, but every rejection would take 5 s. |
 | Let a rejection speak only for its own request | Not built. Programs that follow the manual could then pay twice. |
 | A mark and then a barrier, with no pause | Safe, but it starves distant nodes, as the second table shows. |
 | **A mark, a pause, and a barrier** | Chosen. The same model holds in all of its 1,150 states, with retries and a clock that runs freely. |
 
-[The manual](../docs/log.md#the-fence) describes it. The argument is short. An attempt carries only a mark that its node heard of before it answered the send. A resend comes after that answer, and its rejection commits a newer mark.
+[The manual](../docs/replication.md#the-fence) describes it. The argument is short. An attempt carries only a mark that its node heard of before it answered the send. A resend comes after that answer, and its rejection commits a newer mark.
 So the barrier at that mark voids every attempt that has not been applied, and the node searches those that have. The fence is replicated state, so this holds through any election.
 
 **The attack again.** `a_stream_of_rejections_does_not_starve_a_distant_node` runs real processes. Sixteen connections keep resending some transactions to a full node, while each is sent once to a distant node.

@@ -1,5 +1,8 @@
 # A gate that is steered by delay
 
+- **Topic:** Wallets and the public ports
+- **Summary:** Shed a send for the cost of its hash, when the time to append or to execute would be too long. Light callers pass a full gate.
+
 **Problem.** An overload made the cluster slower for everybody. Four cores that carried 13,000 a second committed 4,830 when offered 40,000, and accepted payments waited 41 s.
 On a 32-core machine that was offered 150,000, they waited 62 to 82 s. A profile of release 0.3.0 found a loop:
 
@@ -119,4 +122,4 @@ Otherwise one address could lock all others out, by subscribing on every connect
 ## Not done
 
 The three open bugs about floods of heavy calls and the price floor are rules of the chain, not of admission, and the gate does not touch them. One credit for each sender in the chain's state could replace the three accounts behind them,
-but it needs a protocol version, and [no order of turns](long-calls-that-paid-timed-out-short-ones.md) helps a call that is as long as the flood's.
+but it needs a protocol version, and [no order of turns](bugs/long-calls-that-paid-timed-out-short-ones.md) helps a call that is as long as the flood's.

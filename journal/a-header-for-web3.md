@@ -1,5 +1,9 @@
 # A header for web3.py
 
+- **Topic:** Wallets and the public ports
+- **Summary:** Leave the latest block's hashes out only at a URL that asks for it.
+- **Overturned by:** [wallets-beside-large-blocks](wallets-beside-large-blocks.md)
+
 **Problem.** A payment by web3.py downloaded 354 kB beside 1,500 a second, and the aim was 250. It reads the latest block three times, for the base fee and the gas limit, and each read lists about 3,000 hashes.
 
 | Option | Verdict |

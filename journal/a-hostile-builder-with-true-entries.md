@@ -1,5 +1,8 @@
 # A hostile builder that tells no lie
 
+- **Topic:** Builders and provers
+- **Summary:** A standby also extends a list that grows too slowly, and its call may overlap the list.
+
 **Question.** A builder may delay the chain but not halt it. One that writes only true entries is never barred, so what is the worst that it can do?
 
 We expected the answer to be far ends. Those are bounded: Harrowgate refuses an end more than one finality time and 5 s ahead, a full block ends early whatever

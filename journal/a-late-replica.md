@@ -1,5 +1,9 @@
 # A replica that is late but looks well
 
+- **Topic:** Replication
+- **Summary:** A replica that is later than its own best serves feeds only as a last resort.
+- **Overturned by:** It now compares itself with its peers: [slow-leaders](slow-leaders.md)
+
 **Problem.** At 100,000 a second on separate machines, 11% of sends were turned away for 40 s while every block was proposed on time.
 
 I first suspected the log's hash index, since this was the run with 40 million behind it. But only some rpc nodes were shedding. One was 5 s behind the log with

@@ -1,13 +1,16 @@
 # A lease from the archive
 
+- **Topic:** Operating
+- **Summary:** A group serves only under a lease from either store, and a takeover waits it out. It replaces six guards against old hosts.
+
 **The problem.** Four tests were expected to fail, and in each a host that had been replaced acknowledged a transfer. The hosts had never paused, or found their archive emptied, or woke before a recovery had reached the archive, or were an old image of a grown group.
 A review of the design found a fifth by reading: `rests_when_idle` turned the guard off. By default a deployment had no archive, and so no guard at all.
 
 Three releases had each added a guard: a permit of 2 s, a rule about 10 s of silence, the lead of the wall clocks, a second reading after 3 s, the file `archive-seen`, and a doubt about later recoveries.
-Each tried to tell replaced hosts from a chain whose archive is away. Hosts that reach nothing have the same inputs in both cases, so none could. [The earlier entry](woken-hosts-still-served.md) saw that, and kept the promise that the chain outlasts any outage.
+Each tried to tell replaced hosts from a chain whose archive is away. Hosts that reach nothing have the same inputs in both cases, so none could. [The earlier entry](bugs/woken-hosts-still-served.md) saw that, and kept the promise that the chain outlasts any outage.
 The project's own rule is that a fault may cost time and never a right answer, so the other promise had to go.
 
-**The decision.** A group serves only under [a lease](../docs/lease.md), and a takeover waits it out. All six guards are deleted.
+**The decision.** A group serves only under [a lease](../docs/archive.md#the-lease), and a takeover waits it out. All six guards are deleted.
 
 | Option | Why it was or was not taken |
 | --- | --- |

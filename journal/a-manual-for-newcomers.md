@@ -1,5 +1,8 @@
 # A manual for newcomers
 
+- **Topic:** Operating
+- **Summary:** The manual has six parts by reader, CI runs the guides' own commands, and tables are generated.
+
 ## The problem
 
 A model that tried release 0.3.0 as a new user could follow every procedure, but found hardly any page about a task. The README never said what an allocation is, and the flow of money had one sentence.

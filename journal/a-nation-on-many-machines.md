@@ -1,5 +1,8 @@
 # A nation on many machines
 
+- **Topic:** Measurements
+- **Summary:** A hundred million wallets at three sites, and why wrong predictions limit the rate at a distance.
+
 **Problem.** One 32-core machine [holds about 72,000 transactions a second](the-highest-rate-of-one-machine.md), because seven processes there each execute every block. It also has memory for only five followers of 100 million wallets.
 That leaves two questions which only more machines can answer.
 

@@ -1,5 +1,8 @@
 # A profile-guided build
 
+- **Topic:** Execution and state
+- **Summary:** A script builds with a profile. Link-time optimisation did not pay.
+
 **Problem.** Most of a node's time is spread thinly over branchy library code, which no single change reaches. A model that profiled release 0.3.0 gained 11 to 13% from a profile-guided build, and 20% in replicas.
 
 **Method.** Small clusters (one of each role, 400,000 wallets, 4,000 to 6,000 transactions a second) ran side by side on four cores of a busy EPYC VM with AVX-512, from the same source. The figure is the CPU time of all nodes beside the plain build's.

@@ -1,5 +1,8 @@
 # A profile of the replicas
 
+- **Topic:** Replication
+- **Summary:** The replicas' profile is flat, since each wake-up finds cold caches. Four small changes, and why huge pages, a link order and a prewritten log are not in.
+
 **Problem.** After [frames](frames-in-place-of-grpc.md) and [shared wake-ups](sharing-wake-ups.md), the ten replicas took 2.9 of the reference deployment's 7.1 cores, and 0.66 of its 1.2 when idle. The targets for the whole are 3.5 and 0.4.
 Nobody had seen a profile by function since the transport changed.
 

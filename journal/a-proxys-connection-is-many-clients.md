@@ -1,5 +1,8 @@
 # A proxy's connection is many clients
 
+- **Topic:** Wallets and the public ports
+- **Summary:** The port resets streams and keeps an account for each client of a proxy, and HAProxy speaks HTTP/1.1 to it.
+
 The manual advised a proxy that speaks HTTP/2, and promised that a client waits only behind itself. A model that tried public bug reports against release 0.5.0, with HAProxy 2.6.12, showed that the two did not go together.
 
 | One client, or a default | What the others got | Cause |
@@ -67,6 +70,5 @@ On release 0.5.0, one run of five over HTTP/1.1 had failed 29% of its payments, 
 
 ## What is left
 
-- h2 still ends a trusted proxy's connection if about 50,000 frames of a few bytes wait unread on it, or 100 empty ones come. A proxy would have to pass those on as they are.
 - A client that is evicted while one of its batches is still being answered loses all its calls on that connection.
-- A small request costs a saturated front 32 µs on one core and 68 µs on two, 27% of it in h2. Answering small streams inside the connection's task is the next gain.
+- h2 has since been [replaced](a-request-for-a-few-microseconds.md), since tiny or empty frames could still end a proxy's connection, and a small request cost 32 to 68 µs.

@@ -1,5 +1,8 @@
 # A quick devnet
 
+- **Topic:** Operating
+- **Summary:** Run the real roles with 20 ms blocks, and let the log rest while nothing is open.
+
 **Problem.** A dapp's test suite starts a chain, and waits for each transaction. A model that tried the manual's flags for that got 29 processes, a start of 3 s, 400 ms for a payment and 0.93 idle cores. anvil takes 0.1 s, 7 ms and none.
 The aim was 1 s, 50 ms and nearly no CPU, from the real roles, so that legs and refusals behave as they will in production.
 
@@ -74,4 +77,4 @@ In the reference deployment, the 20 provers went from 0.085 cores to 0.049, and 
 A trace also shows that a timer over 64 ms away often wakes its thread twice, since Tokio's wheel first moves it to a finer level.
 
 Slowing that pulse at rest would reach the aim. But a dozen failure detectors are set against it, in Raft, the feeds and the rpc node, and each would need a second setting. A quick devnet would then no longer behave as production does.
-[The manual](../docs/operations.md#for-a-dapps-tests) has the figures.
+[The manual](../docs/command-line.md#for-a-dapps-tests) has the figures.

@@ -1,5 +1,8 @@
 # A registry of banks
 
+- **Topic:** Replication
+- **Summary:** Banks are numbered in order of admission, and never removed.
+
 **The problem.** A bank's ID was its rank among the names in genesis. That ID is in stored keys, in archived statements, in Raft entries and in builders' copies of the allocations, so a new name would have renumbered its neighbours.
 
 These were compared by argument, and only the last was built.

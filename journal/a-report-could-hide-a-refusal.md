@@ -1,5 +1,8 @@
 # One rpc node's report could hide a refusal, and so could a false witness
 
+- **Topic:** Operating
+- **Summary:** Reports of refusals only add, and only Harrowgate's own record rules a block out. Only the operator can say where a lost history ended, and a review searches the first store when the second is gone.
+
 **Found by** the model that wrote [the record of refusals](recording-refusals-at-the-seal.md), by reading that code again, and by a model that tested restores from outside.
 
 ## Reports that took something away

@@ -1,5 +1,8 @@
 # Telling a wallet the result before its block exists
 
+- **Topic:** Wallets and the public ports
+- **Summary:** Report the pending block's results as events, and take one back only when execution fails to repeat it.
+
 **Problem.** A checkout heard "no" in 20 ms, as `refusing`, and "yes" only after 16 s. Every rpc node had executed the transaction long before, and executes only as far as Harrowgate holds the legs. So it already knew.
 
 **What was built.** The chain reports `Ran` for the pending block's new transactions, and `Undone` when it rewinds. Only an rpc node asks for these. The tracker writes them into the open entries, by position.

@@ -1,5 +1,9 @@
 # A second officer for cash
 
+- **Topic:** Operating
+- **Summary:** An approver from genesis agrees to each pay-in and pay-out, and the audit reads all statements up to one moment.
+- **Overturned by:** Its lost token, and upgraded chains: [appointing-an-officer](appointing-an-officer.md)
+
 **The problem.** A model that tried 0.3.0 as an operator found that no cash could enter or leave, and that paying another bank took five steps. It also moved 1,000,000,000 coins with one token. A pay-in makes money from nothing, so one token must not be enough for it.
 
 The options were compared by argument, and only those in bold were built. Nothing was timed: these commands touch only free cash, which no hold, commit or builder reads.

@@ -1,5 +1,8 @@
 # A second opinion on the time
 
+- **Topic:** Replication
+- **Summary:** After every machine has rebooted, the time steps only if a named HTTPS server or the operator agrees.
+
 **The problem.** If every machine rebooted and most came back under 15 minutes ahead, the chain took that time, and allocations expired early, for good.
 [The group's clock](group-clock.md#why-one-leap-cannot-be-refused) proves that no rule can tell this from a longer outage. The proof is sound, but it was used with two premises that were our own choices:
 that nothing outside the machines is trusted for the time, and that a power cut must end with no person even so. The second put time before a right answer, which is the wrong way round for this product.

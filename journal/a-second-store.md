@@ -1,8 +1,11 @@
 # Decay is bounded and mended, since it cannot be seen at once
 
+- **Topic:** Operating
+- **Summary:** Decay is bounded by the age of the oldest check, and mended from a second store.
+
 **The problem.** A dropped segment had one copy. The scrub found its decay late, at seven hours for each 100 GB, and nothing could mend it. A new leader began its pass at a random place, so nobody knew when a segment had last been read.
 
-**The promise was wrong.** A test expected `status` to fail as soon as a bit had flipped. [No system can do that](status-passed-over-a-damaged-segment.md), and a second model that read the argument agreed.
+**The promise was wrong.** A test expected `status` to fail as soon as a bit had flipped. [No system can do that](bugs/status-passed-over-a-damaged-segment.md), and a second model that read the argument agreed.
 Two ways to make that test pass were rejected, since neither helps a real archive. A folder's listing could compare `ctime`, which the test's write changes and real decay does not. `status` could read a few segments itself, which is all of them only in a test.
 
 **The bound that holds.** The pass's position and start are kept in the archive. When `status` passes, no segment has been damaged for longer than the age that it shows, and it fails once that age passes `check_within`.

@@ -1,5 +1,8 @@
 # A leader with a tenth of the CPU
 
+- **Topic:** Replication
+- **Summary:** A replica that is kept from running again and again reports those stops, so such a leader is replaced.
+
 **Problem.** Once [the gate bore an election](a-backlog-after-an-election.md), one of nine faults still turned sends away at 62,000 a second. The log's leader ran for a tenth of every 100 ms, for 4 s, and was never replaced. Accepting took 3.2 s, and 404,386 sends were shed in that phase and the next.
 The ledger's leader was replaced under the same fault, at a cost of 0.7 s.
 

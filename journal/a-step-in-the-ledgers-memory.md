@@ -1,6 +1,9 @@
 # A step in the ledger's memory
 
-**Found by** [a run of seventy minutes](memory-at-a-steady-load.md#seventy-minutes), in which a ledger replica grew by 130 MiB when the archive came back after an outage, and stayed there. Nobody knew whether each outage would add as much.
+- **Topic:** Replication
+- **Summary:** Scans fill the tables' block cache for good, so the cache has 64 MiB.
+
+**Found by** [a run of seventy minutes](bugs/memory-at-a-steady-load.md#seventy-minutes), in which a ledger replica grew by 130 MiB when the archive came back after an outage, and stayed there. Nobody knew whether each outage would add as much.
 
 **Method.** A replica now reports its cache and its write buffers, as `kestrel_raft_tables_cached_bytes` and `kestrel_raft_tables_buffered_bytes`. One replica then took 8,000 edits a second for 14 minutes, with `--retain 30s`.
 The archive was away three times, for 150 s each. This is one run of a release build on a busy machine, in MiB.

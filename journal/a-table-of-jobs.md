@@ -1,11 +1,14 @@
 # A table of provers' jobs
 
+- **Topic:** Builders and provers
+- **Summary:** Provers lease jobs from one table in the memory of the log's leader, and builders no longer schedule them.
+
 ## The problem
 
 Each builder kept its own picture of every prover, from the log and from its own calls, and ordered proofs by it. Nothing decided between two builders. That left three faults, which six attempts had not ended:
 
-- After an outage, [two builders had one block proved twice](honest-builders-proved-a-backlog-twice.md) while later blocks had no prover.
-- A standby [took its own timeouts for distance](a-standby-took-its-timeouts-for-distance.md), and took over late.
+- After an outage, [two builders had one block proved twice](bugs/honest-builders-proved-a-backlog-twice.md) while later blocks had no prover.
+- A standby [took its own timeouts for distance](bugs/a-standby-took-its-timeouts-for-distance.md), and took over late.
 - When [all provers were slow](slow-proofs.md), a builder gave every block a further prover, which the later blocks needed.
 
 ## Where the table lives

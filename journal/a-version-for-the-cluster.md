@@ -1,5 +1,8 @@
 # A version for the cluster
 
+- **Topic:** Replication
+- **Summary:** The active version is replicated, and the operator activates it once every node has promised to support it.
+
 **The problem.** In release 0.3.0 one constant was the version of the calls, of the rules and of the next amendment. A model that reviewed the design found that the ledger read it while applying a Raft entry.
 Raising it would have made a replay of old entries build another hold list, with no error. A leader also began a version without asking any other node, which is safe only after a full stop.
 

@@ -1,5 +1,8 @@
 # Amending parameters at a block
 
+- **Topic:** The chain's rules
+- **Summary:** Harrowgate schedules whole parameters by block number, and its heartbeat carries what roles without blocks need.
+
 ## The problem
 
 No price, limit or time could change after genesis. Blocks could already open with an amendment, but nothing issued one, and most roles read `genesis.json`.

@@ -1,5 +1,8 @@
 # Amounts that ISO 20022 cannot write
 
+- **Topic:** Operating
+- **Summary:** Genesis can refuse fine amounts. Elsewhere camt fails, or on request books the steps between rounded balances.
+
 **The problem.** A coin has 18 decimal places and an ISO amount has five. A model that tried 0.3.0 settled a leg of one wei. With an allocation that anybody may draw, any stranger can therefore give a bank a balance that no camt statement can show.
 
 The options were compared by argument, and only those in bold were built.

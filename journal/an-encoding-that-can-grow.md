@@ -1,5 +1,8 @@
 # An encoding that can grow
 
+- **Topic:** Replication
+- **Summary:** Calls and new Raft commands use postbag's slim format.
+
 **The problem.** About 80 calls between nodes used postcard, which writes fields by position with nothing around them. A new field moved everything after it, so every release took a full stop.
 
 ## The options

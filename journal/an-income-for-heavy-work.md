@@ -1,5 +1,8 @@
 # An income for heavy work
 
+- **Topic:** The chain's rules
+- **Summary:** An eighth of a core is free for heavy work, and paid gas earns more. Long transactions run on another thread.
+
 **Problem.** [The first timings](floods-and-faults-on-eight-cores.md) put heavy floods at 1.5 to 2.5 s over the floor, port floods at 0.2 to 1 s, and all of them together at 14.3 s.
 The model had promised 0.06 s. It had one executor with a core to itself, but every follower does the heavy work, and a devnet has 10 to 84 of them on one machine.
 

@@ -1,5 +1,8 @@
 # Appointing an officer, and who may do what
 
+- **Topic:** Operating
+- **Summary:** The deployment's authority appoints an officer. Takeovers need both officers, and every privileged act is a row.
+
 **The problem.** [The second officer](a-second-officer.md) came only from genesis. An upgraded chain could never pay cash in, and a lost token stopped cash for good. The operator could also still take any bank's token over, and so move its cash alone.
 
 The options were compared by argument, and only those in bold were built.

@@ -1,5 +1,8 @@
 # State snapshots in the archive
 
+- **Topic:** The log and its followers
+- **Summary:** A log replica archives the state when two followers' copies agree, under twenty names that it reuses.
+
 **Problem.** A follower with an empty disk took its state from a peer. With no peer, as after the loss of every disk, it replayed the log from
 genesis: at the reference load, 47 billion transactions for each year of the chain's life.
 

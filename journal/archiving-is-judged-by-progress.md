@@ -1,5 +1,8 @@
 # `status` judges archiving by its progress
 
+- **Topic:** Operating
+- **Summary:** Ages are computed when the status is read, so work that hangs fails.
+
 **The problem.** A leader whose standard error was not read stopped archiving. `status` exited with 0, and a restore lost all 60 of a bank's edits. The leader did compute how far behind the archive was, but in the task that had stopped.
 That cause has been removed. Any other call that blocks the task would have had the same effect.
 

@@ -1,5 +1,8 @@
 # What an audit can know, and what the page may cost
 
+- **Topic:** Operating
+- **Summary:** The audit counts for itself and reconciles two records, and the page stays cheap.
+
 ## The audit
 
 **Problem.** An audit that only calls `derive` and compares hashes repeats what verifiers do, and shares their bugs.

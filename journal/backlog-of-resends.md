@@ -1,5 +1,9 @@
 # A backlog of resends that never drained
 
+- **Topic:** Wallets and the public ports
+- **Summary:** Banks take turns, and the newest request goes first once the line is stale.
+- **Overturned by:** Now part of [one-admission-layer](one-admission-layer.md)
+
 **Problem.** In a 30-minute run of random faults on a saturated host, Harrowgate had no quorum for about 30 s. Banks then had
 100,000 edits waiting, and over the next six minutes, with no further fault, that grew to 830,000. Blocks kept committing.
 

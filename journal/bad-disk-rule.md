@@ -1,5 +1,8 @@
 # Surviving two bad disks of five
 
+- **Topic:** Replication
+- **Summary:** A quorum is a majority that vouches for its disks, or else every voter.
+
 This replaces the rule in [old-disk-rule.md](old-disk-rule.md), which survived one.
 
 ## The problem

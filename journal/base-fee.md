@@ -1,5 +1,8 @@
 # A base fee of 7 wei
 
+- **Topic:** The chain's rules
+- **Summary:** The base fee is 7 wei, and what it burns goes to the operator.
+
 **Problem.** Version 1 had a base fee of 0, and stock tools take that to mean something. Hardhat Ignition took the chain to be free and bid nothing, whatever its
 settings. With ethers' defaults, sending or revoking an EIP-7702 authorization gave a receipt of success and changed nothing, for the same cause.
 But Ethereum burns the base fee, and here every coin is backed by cash on Harrowgate, so none may vanish. Blocks must also stay valid for an outside

@@ -1,5 +1,8 @@
 # The baseline
 
+- **Topic:** Measurements
+- **Summary:** The first complete version, against which later ones are timed.
+
 The tag `baseline` is commit `6af06e9`, the first on which the reference workload and its two variants were
 all measured and passed. Later versions are timed against it.
 

@@ -1,5 +1,9 @@
 # Checking signatures in batches
 
+- **Topic:** Execution and state
+- **Summary:** Verifiers check signatures in batches, against the keys in the log.
+- **Overturned by:** The sum: [cheaper-verifiers](cheaper-verifiers.md)
+
 **Problem.** Every verifier recovered every sender. That was 38 of its 85 to 110 µs a transaction, and verifiers were most of
 the cluster's CPU at the reference load.
 

@@ -1,5 +1,9 @@
 # The rules that turn a range of the log into a block
 
+- **Topic:** The chain's rules
+- **Summary:** A block is full by its own state, early nonces queue under one bound, and burning cash is refused.
+- **Overturned by:** Timestamps and empty blocks: [block-timestamps](block-timestamps.md). Senders' gas budgets: [deferring-heavy-work](deferring-heavy-work.md)
+
 All of this is argued and then tested, unless it says measured.
 
 ## A block is full by its own state

@@ -1,5 +1,8 @@
 # A block's time comes from its end
 
+- **Topic:** The chain's rules
+- **Summary:** A block's time comes from its end, and every interval has a block.
+
 This replaces the timestamp and the rule against empty blocks in [the first rules](block-rules.md).
 
 **Problem.** Version 1 dated a block by its first included transaction. When provers were short a block stayed open, and `block.timestamp` was up to 21 s before
@@ -16,7 +19,7 @@ A transaction executes as it arrives, so the timestamp must be known before the 
 
 The second has the best numbers, but a proof and a commit are each of one block, and that would change both. The third fits the hold list, which has to name each end anyway.
 Its cost is that time can run ahead when provers are short. A deadline then fails early, which its sender can repair, where a stale time let an expired permission through.
-A time lock can also open that much early. Release 0.3.0 [took the second rule after all](time-ahead-when-provers-are-short.md).
+A time lock can also open that much early. Release 0.3.0 [took the second rule after all](bugs/time-ahead-when-provers-are-short.md).
 
 ## Details
 

@@ -1,5 +1,8 @@
 # Blocking wallets
 
+- **Topic:** The chain's rules
+- **Summary:** Blocked wallets are one account's storage, and execution checks revm's journal of transfers against a copy in memory.
+
 ## The problem
 
 A clearing house must be able to stop a sanctioned wallet. A list at the rpc nodes would stop only its own sends: a relayer could still use its EIP-7702 authorization, claim a deposit for it, or pay it through a contract. So it has to be a rule of execution, and that runs for every payment.

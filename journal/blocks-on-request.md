@@ -1,5 +1,8 @@
 # A new rpc node fetches the blocks that it is asked for
 
+- **Topic:** Operating
+- **Summary:** A new rpc node fetches the old block that a client asks for, ahead of the rest of its gap.
+
 ## The problem
 
 A new rpc node trusts no other, so it checks every old block, in order. A model that stressed release 0.5.0 measured 22,000 transactions a second for that. On a chain that does 30,000, it takes 1.4 days for each day of history, and never ends.

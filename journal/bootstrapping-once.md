@@ -1,5 +1,8 @@
 # Bootstrapping once
 
+- **Topic:** Replication
+- **Summary:** Only an operator starts a chain from genesis, and only once.
+
 **The problem.** A replica with an empty folder wrote its group's first entry by itself, and a group of such replicas elected a leader.
 That is how a new chain started, and it is also what happened when every ledger's volume was left unmounted: Harrowgate came back at
 genesis and served banks. A restored folder had no identity either, and its forced term let it replace a live group's data.

@@ -1,6 +1,9 @@
 # A new node borrows an index
 
-**The problem.** A new rpc node answered -32002 for every unknown hash until it had checked every block, which is 17 days for a year at the reference load. [An earlier entry](three-limits-of-a-wallets-answers.md) argued that no new rule could help.
+- **Topic:** Wallets and the public ports
+- **Summary:** Manifests commit to their hashes, so a new rpc node can check a peer's index.
+
+**The problem.** A new rpc node answered -32002 for every unknown hash until it had checked every block, which is 17 days for a year at the reference load. [An earlier entry](bugs/three-limits-of-a-wallets-answers.md) argued that no new rule could help.
 A model that read the open bugs saw that this was too strong. No builder needs an index of all history: each block need only commit to its own hashes.
 
 ## Options

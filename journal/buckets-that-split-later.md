@@ -1,5 +1,9 @@
 # Buckets that split later
 
+- **Topic:** Execution and state
+- **Summary:** Buckets of 48 leaves keep a wallet under 150 bytes, at a cost to blocks in flight.
+- **Overturned by:** Overturned by [state-in-place](state-in-place.md)
+
 **The problem.** A model that prototyped designs for scale found that a wallet takes 127 to 198 bytes, depending on the state's size. The target is under 150 at every size, and 200 million wallets in a node of 40 GiB.
 A bucket of 13 leaves split into about nine, with under two leaves each. A leaf takes 45 bytes, and a bucket [about 80 more](rooflines-of-a-large-state.md). Keys are hashes, so all buckets split at about the same size,
 and the pattern repeats with each factor of 16: the worst sizes were 1.2, 20 and 320 million wallets.

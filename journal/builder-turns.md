@@ -1,5 +1,9 @@
 # Whose turn it is, and when to seal
 
+- **Topic:** Builders and provers
+- **Summary:** Builders take turns with no election, and provers announce their own work.
+- **Overturned by:** Who leads: [hold-list](hold-list.md). When to seal: [naming-ends](naming-ends.md)
+
 Since protocol version 2, the lead is the builder that wrote the end of [the hold list](hold-list.md), and [ends are named in advance](naming-ends.md).
 
 ## Ranks follow the last proposer

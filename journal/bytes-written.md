@@ -1,5 +1,9 @@
 # Bytes written
 
+- **Topic:** Replication
+- **Summary:** Write fewer bytes, since Raft's syncs queue behind them.
+- **Overturned by:** For the log: [segment-files](segment-files.md). For the history: [history-in-files](history-in-files.md)
+
 **Problem.** At 62,000 tx/s, with every role on one machine and one disk, the nodes wrote 870 MB/s for 18 MB/s of records. Raft's syncs queued behind that: a
 ledger round trip took 47 ms at the median, against 14 ms with the data in memory. A log record was written more than four times, and an outcome more than three.
 [The marks](holes-in-the-tables.md) make each flushed file overlap the last, so even a table of rising keys is rewritten.

@@ -1,5 +1,8 @@
 # Calls that can freeze part of a node
 
+- **Topic:** Replication
+- **Summary:** Blocking calls stay off a replica's main threads, and heartbeats replace a leader that is partly frozen.
+
 **The problem.** A replica talks to its group on a thread of its own. So a call that blocks any other thread leaves it leading while part of its work has stopped, as [a write to standard error did](output-that-nobody-reads.md).
 
 **The search.** The crates that run in a node were searched for printing, exits, name lookups, child processes, `block_on`, blocking channels, sleeps, joins and uses of the pool for blocking work, and the replicas' long-lived tasks were listed.
@@ -15,7 +18,7 @@ File access was judged by module, and not call by call. The insides of libraries
 | Reads of the tables while an entry applies | No | Replicas compare how long they take to apply, and desert a slow leader. |
 | Waiting for the state's lock | No | After a short wait the worker hands its other tasks on. |
 | An archive on a hung mount, or a lookup of its name | It stops archiving, and nothing else. | Replicas call the archive on a runtime apart, with a time limit, and report the failure. |
-| Reads of old records for the archive or the scrub | They hold up only the task that asked. | They run on the pool. Such a task sleeps and is not blocked, so only [a check of the archive's progress](../docs/backups.md#while-the-chain-runs) can show it. |
+| Reads of old records for the archive or the scrub | They hold up only the task that asked. | They run on the pool. Such a task sleeps and is not blocked, so only [a check of the archive's progress](../docs/recovery.md#while-the-chain-runs) can show it. |
 | Sending a backup, a copy or a snapshot to a slow reader | No | Each holds one thread of the pool. |
 | The `clock` file and the mark | No | The first is written on the pool, and the second is in memory. |
 

@@ -1,5 +1,8 @@
 # Certificates that expire, and an authority that can be replaced
 
+- **Topic:** Operating
+- **Summary:** Nodes reread their keys, and an authority is replaced in three steps, with new keys.
+
 **The problem.** A model that tried release 0.3.0 as an operator would found no way to replace the authority. Certificates lasted until the year 4096, nodes read them only at start, and the operator made every participant's TLS key.
 So one copy of the deployment's folder was good for ever.
 

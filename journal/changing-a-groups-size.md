@@ -1,5 +1,8 @@
 # Changing a group's size
 
+- **Topic:** Replication
+- **Summary:** A group changes by one voter, growth is done when every voter has heard of it, and a group of fewer than three grows only if told to.
+
 **The problem.** A group could swap one member for another, but never grow or shrink. [The bad-disk rule](bad-disk-rule.md) tolerates f bad disks among 2f + 1 voters, and a change of size changes f, so the model came first.
 
 ## One voter at a time

@@ -1,5 +1,9 @@
 # Why a slow disk stopped the builder
 
+- **Topic:** Legs and the hold list
+- **Summary:** Keep rewound transactions as speculations, so that running them again is cheap.
+- **Overturned by:** [hold-list](hold-list.md), [executor-interface](executor-interface.md)
+
 **Problem.** At 50,000 a second on one machine, 60 s runs ended 2 to 4 s above the floor, and each worst window began 49 or 50 s in.
 
 **The wrong guess was periodic work.** The builder was falling a little further behind with every block, so the last window of a 60 s run was the worst.

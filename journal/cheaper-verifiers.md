@@ -1,5 +1,8 @@
 # Cheaper verifiers
 
+- **Topic:** Execution and state
+- **Summary:** Signatures are summed on vector lanes, a participant's second verifier executes nothing, and one participant runs the reference code.
+
 **Problem.** Forty participants run two verifiers each, and all 80 checked every signature and executed every transaction. That was about 1,840 µs of CPU
 for a transaction, and four fifths of the reference deployment's memory. One honest participant must still stop an invalid block, and losing a verifier
 may cost wallets 0.5 s.

@@ -1,5 +1,8 @@
 # Checking legs that contracts make
 
+- **Topic:** Testing
+- **Summary:** The bench plays and checks legs whose terms depend on execution.
+
 **Problem.** In 0.1.0 the bench made only direct legs, whose IDs and terms are fixed when they are signed. So it passed, run after run, on a chain that one
 ordinary payout contract could halt. A contract leg's ID depends on its place in the chain, which the generator cannot know when it signs.
 

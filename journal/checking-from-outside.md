@@ -1,5 +1,8 @@
 # What the independent check got wrong about 0.2.0
 
+- **Topic:** Testing
+- **Summary:** Which of that check's assumptions stopped holding, and what replaced them.
+
 The check was written for 0.1.0. Some of its assumptions stopped holding when reads, the log's files and the archive changed.
 
 ## A read no longer bounds the ledger's time

@@ -1,5 +1,8 @@
 # Checking release 0.4.0
 
+- **Topic:** Testing
+- **Summary:** The release's other checks, and the tests that still failed by chance.
+
 **Problem.** CI cannot show that its own tests would catch a bug, that they never fail by chance, or that a real deployment of the last release upgrades. These were checked apart, beside [the independent check](independent-check-of-release-0-4.md).
 
 | Check | Build | Result |

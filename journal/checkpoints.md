@@ -1,5 +1,8 @@
 # Checkpoints and snapshots
 
+- **Topic:** The log and its followers
+- **Summary:** Followers restart from their own checkpoints, and join from a peer's snapshot.
+
 **Problem.** With 4,000,000 wallets a follower must restart in under 10 s, and a new one must serve in under 60 s, without
 disturbing finality. Replaying from genesis grows with history, and a whole state is 362 MiB and 3.5 s of one core to write.
 

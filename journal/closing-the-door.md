@@ -1,5 +1,9 @@
 # Closing the door under overload
 
+- **Topic:** Wallets and the public ports
+- **Summary:** Under overload, admission turns away a growing share of sends.
+- **Overturned by:** Resting after a rewind: [hold-list](hold-list.md). The rest: [a-gate-steered-by-delay](a-gate-steered-by-delay.md)
+
 At twice the rate that it can carry, the system should finalize within 20% of its peak.
 
 ## How we knew that it did not

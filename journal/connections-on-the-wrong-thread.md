@@ -1,5 +1,8 @@
 # Why answers were slower than in 0.1.0
 
+- **Topic:** Replication
+- **Summary:** Answers were slower than in 0.1.0 because Raft's connections had moved off its thread.
+
 **Problem.** At the reference load, the p99 of accepting a send or answering an edit was about four times that of 0.1.0 on a contended host, and the ledger used 37 to 70% more CPU.
 Nobody had profiled it. We had six suspects: a send's wait for its node's feed, checks of the head as Raft entries, the hold list's entries and feeds, health probes, the admission layer, and edits that wait for the builder.
 

@@ -1,5 +1,8 @@
 # Copied folders, late epochs and damaged marks
 
+- **Topic:** Operating
+- **Summary:** A nonce in the log tells it from copies of its disks, and a forced log records where it left its parent.
+
 A model that tested [epochs](epochs.md) on real processes left five bugs open, and a sixth had been read from the code. In each, a fact was known somewhere but was not recorded or not used.
 
 | Bug | Cause | Fix |

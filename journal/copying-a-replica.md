@@ -1,5 +1,8 @@
 # Copying a replica: files, not rows
 
+- **Topic:** Replication
+- **Summary:** A replica that is far behind copies files, not rows.
+
 ## How we knew
 
 Half an hour of random faults (seed 2) halted Harrowgate. The schedule gives a wiped replica 10 s. One that was wiped at 1,358 s had

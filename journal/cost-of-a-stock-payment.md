@@ -1,5 +1,8 @@
 # What a stock wallet's payment costs an rpc node
 
+- **Topic:** Wallets and the public ports
+- **Summary:** Share an estimate's barriers and a block's reply, pass the router by, and keep recovering senders only when asked.
+
 **Problem.** [Holding its calls](holding-calls-for-receipts.md) brought a viem payment down to four calls. Before that it had cost the rpc nodes about 3,600 µs, and 1,000 such wallets a second ran 1.8 s over the floor.
 The aims were 300 µs, 20,000 payments a second within 0.5 s of the floor, and 16 KiB for each waiting connection. **The rate was met, and the other two were not.**
 

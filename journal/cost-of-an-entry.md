@@ -1,5 +1,8 @@
 # What a Raft entry costs
 
+- **Topic:** Replication
+- **Summary:** What a Raft entry costs, and how that cost and the tail of an answer were cut.
+
 **Problem.** On a quiet machine at the reference load, the ten replicas used half a core each, and accepts and edits had a
 p99 of 70 to 100 ms against a target of 25.
 

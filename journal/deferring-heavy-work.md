@@ -1,5 +1,9 @@
 # Deferring heavy work
 
+- **Topic:** The chain's rules
+- **Summary:** Heavy transactions wait for the start of the next block, so payments do not wait for them.
+- **Overturned by:** The budgets: [an-income-for-heavy-work](an-income-for-heavy-work.md)
+
 **Problem.** Version 1 gave each sender budgets of gas. They failed both ways. A hundred wallets with one transaction each held payments up for 170 s, and an honest bank's
 ninth payout call of fifty was refused. With the old rules put back, the three tests of these cases in `deferring.rs` fail.
 

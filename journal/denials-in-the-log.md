@@ -1,5 +1,9 @@
 # Execute first, and put denials in the log
 
+- **Topic:** Legs and the hold list
+- **Summary:** Execute as if every leg were held, and rewind when a denial arrives in the log.
+- **Overturned by:** [hold-list](hold-list.md)
+
 ## The problem
 
 Whether a transaction with a leg is included depends on Harrowgate's answer, and every later

@@ -1,5 +1,8 @@
 # A thousand processes on one machine
 
+- **Topic:** Operating
+- **Summary:** How a devnet runs a thousand processes on one machine, on ports that stay free.
+
 ## Free ports that stay free
 
 Tests start many clusters at once, and a killed node must come back on the same port.

@@ -1,5 +1,8 @@
 # Draining
 
+- **Topic:** Operating
+- **Summary:** On SIGTERM each role hands over through the mechanism that already replaces it when it fails, and one command says when the next host may go.
+
 **The problem.** A node exited at SIGTERM, as it would in a crash. A model that tested release 0.3.0 from outside restarted every node in turn, and wallets waited 13 s over the floor. The provers alone cost 11 s, and all other roles 1.2 s.
 Five hosts that rebooted in turn cost 9 and 14 s. A prover was ready again at once, so an operator who waited for `/ready` killed both copies of a proof within its 15 s.
 
@@ -35,7 +38,7 @@ A resignation took 40 to 50 ms at 25,000 transactions a second, from the last wr
 
 ## Whole rolls
 
-[The manual](../docs/maintenance.md#what-it-costs) has the three runs. No drain in the two at the reference load reached its time limit, and the longest proof stage was 15.2 s, so no proof was lost. Resignations took 10 to 20 ms.
+[The manual](../docs/maintenance.md#what-maintenance-costs) has the three runs. No drain in the two at the reference load reached its time limit, and the longest proof stage was 15.2 s, so no proof was lost. Resignations took 10 to 20 ms.
 Five hosts restarted in 93 s, and the upgrade's eight turns and activation took 155 s. All 110 nodes ended with a promise of version 5.
 
 Their worst windows, 0.56 and 1.20 s over the floor, miss the target of 0.5 s, and the cause is not known. They are of payments sent from 4 and from 1 s into the run, before the first drain at 20 s. But those became final after it.

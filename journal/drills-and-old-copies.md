@@ -1,5 +1,8 @@
 # A drill is a reserved generation, and `--not-before` allows no slack
 
+- **Topic:** Operating
+- **Summary:** A drill is a reserved generation, and `--not-before` allows no slack.
+
 ## Drills
 
 In 0.3.0 a drill ran the same commands as a real restore, which is why the archive had to [guess](epochs.md). `restore --drill` declares one. But it runs on two hosts, and every log, ledger and rpc node writes to the archive.

@@ -1,5 +1,8 @@
 # After a restore, each bank rejoins by itself
 
+- **Topic:** Operating
+- **Summary:** After a restore, the review goes on for each party until it has acted, and `reopen` freezes the banks that have not.
+
 ## The problem
 
 Release 0.5.0 read the lost history from the archive, ended the tokens that it had ended, and then reopened for everybody. Two scripts on real processes showed what that misses.

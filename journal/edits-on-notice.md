@@ -1,5 +1,8 @@
 # Edits on notice
 
+- **Topic:** Legs and the hold list
+- **Summary:** Show builders each edit first, and apply it where their predictions knew of it. The lead's calls go on one stream.
+
 ## The problem
 
 A builder predicts each leg's answer from its copy of Harrowgate's book. In release 0.5.0 an edit applied at once, so one that overtook a predicted leg cost a round trip and all the work since.
@@ -99,7 +102,7 @@ The price shows at one site. This is the reference load for 25 s, with 4 s proof
 | Worst p99 over the floor, s | 0.06; 0.06; 0.05 | 0.04; 0.05; 0.05 |
 | The ledger's CPU, s | 37; 38; 32 | 41; 41; 45 |
 
-## Not met: half of the machine's highest rate
+## Half of the machine's highest rate
 
 `workloads/faults/aimed-edits-with-a-site-lost.toml` offers 30,000 a second with half of the harmful edits aimed, and cuts the leaders' site off for a minute. It ran on the other 24 cores, with its last phase cut to 12 s.
 Of about 2.76 million sends, release 0.5.0 finalized 1.13, 1.11 and 1.13 million, and `f71eadf1` 1.10, 1.02 and 1.07 million. The rest were refused or turned away.
@@ -129,4 +132,35 @@ These are single runs of `d59e28cf`, with the site cut off for good. The first t
 So the sheds come from the only other rpc node, which is at the lost site. The generator still reaches it, and it fails `/ready`, but the batching generator never asks that. It gives a shed send up, and does not try it elsewhere.
 Below 4,000 a second a gate sheds nothing, so such a node says `in doubt`, and the generator does move on. That would explain why the workload of 5,000 passes. We did not read that node's own counters.
 
-Two things follow, and neither is built. A node that is cut off should not call itself overloaded, and the generator should leave a node that is not ready, as a balancer would. Until then, the rate after a lost site is **unmeasured** at this size.
+### After the cut-off node was left
+
+A node that fails `/ready`, and whose appends go unanswered, now says that it is cut off. The generator checks `/ready` four times a second, as the manual tells a balancer to. The two were not measured apart.
+Answering every send of such a node at once was rejected: the verdict is quick and unsure, and a stock wallet that would have ridden a short cut out gets an error.
+
+These are three runs of the whole file with new seeds, as release builds on 20 cores of a 32-core AMD EPYC. Another cluster filled the other 12. None broke a promise, and each had at most one wrong prediction.
+
+| Phase | Finalized, of 30,000 a second | Turned away | Worst p99 over the floor, s | An edit's p99, s |
+| --- | --- | --- | --- | --- |
+| 20 s with no fault | 29,974; 29,937; 29,986 | 0; 0; 0 | 0.36; 0.42; 0.46 | 0.37; 0.42; 0.33 |
+| 60 s without the leaders' site | 26,543; 29,954; 29,349 | **201,673; 0; 37,764** | **4.05**; 1.94; **2.05** | 1.29; 0.97; 1.44 |
+| 20 s after its return | 29,963; 29,926; 29,725 | 50; 0; 4,544 | 1.09; 1.09; 0.93 | 1.44; 1.39; 1.39 |
+
+So the loss fell from about 60% of all sends to between none and 7%, and one run in three met the target. In the slowest payments all of the excess is acceptance: 2.0 s in the two better runs, of which the election is about 1.2 s. Proofs and confirmations cost nothing.
+
+The next limit is the backlog at the one rpc node that is left. It gets its own sends, those that were in doubt at the lost node, and the generator's resends of whatever had waited 1 s. That is more than the gate's 32,768, and the rest waited only 700 ms. This is inferred from the arithmetic, since those runs kept no counters.
+A run on many machines at 150,000 a second showed the resends by themselves, with no fault. Acceptance took 200 ms between the sites, the generator copied what took 250, and once one host was slow the log took 240,000 records a second.
+
+| Change | Evidence |
+| --- | --- |
+| A send is copied after three usual answers, within a budget of one in twenty. It waits 3 s for a node that is ready, and not at all for one that is not. | Unit tests of the delay and the budget |
+| While the gate is over half full, a send also waits for as long as the log has stood still, up to 2 s. [This had been rejected](a-backlog-after-an-election.md#options) because of those resends. | The gate's simulation, with an election of 1.5 s at 50,000 a second |
+| The gate's window allows for twice the quickest append. On many machines with a site lost, a front whose appends took 140 ms shed half of its sends for the whole cut, on one core of four: while shedding it allowed 100 ms beyond the quickest. | The gate's simulation |
+| A listener of the generator leaves a node that fails `/ready`. In that run both were at the lost site, and telling the wallet took 3.3 s. | None yet |
+
+The two tests of the gate were not run without their changes. None has been timed on this workload, nor has a standby verifier at the lost site. The election was left as it is.
+
+## Two releases side by side
+
+`mixed-releases.toml` upgrades half of the hosts from release 0.5.0. It then kills, freezes, cuts off and reboots the leader of every role, empties and rolls back disks, lets builders compete and drops replies, before it upgrades the rest and activates version 6. One run at 400 a second, with test builds on four busy cores, broke no promise and left nothing unexplained. Its activation came just after its load, so the file is now longer.
+
+The rules for overlapping calls are gone. The pause after three wrong predictions has to stay for this release: a chain runs version 5 until it is activated, and replicas must replay such entries.

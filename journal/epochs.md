@@ -1,9 +1,12 @@
 # The archive records which history is the chain
 
+- **Topic:** Operating
+- **Summary:** The archive records each restore and forced recovery as an epoch, and a command stops only the epochs that it names.
+
 ## The problem
 
 A restore or a forced recovery leaves two histories in the archive. Release 0.3.0 inferred which was the chain from which had outlived which, by notes that each leader left of how far it had seen the others get.
-That rule had been patched for [a drill](a-drill-took-over-the-archive.md), [a trial recovery](a-trial-recovery-took-the-chains-place.md) and [old folders](old-folders-took-the-chains-place.md), and three bugs remained:
+That rule had been patched for [a drill](bugs/a-drill-took-over-the-archive.md), [a trial recovery](bugs/a-trial-recovery-took-the-chains-place.md) and [old folders](bugs/old-folders-took-the-chains-place.md), and three bugs remained:
 
 | Bug | How we knew |
 | --- | --- |
@@ -15,7 +18,7 @@ The first two have one cause: only the operator knows which history is meant, an
 
 ## The decision
 
-The first start, each restore and each forced recovery creates a record `epochs/N` if it is absent, and then a mark, `used` or `void`. [The manual](../docs/epochs.md) has the rules.
+The first start, each restore and each forced recovery creates a record `epochs/N` if it is absent, and then a mark, `used` or `void`. [The manual](../docs/recovery.md#epochs-and-generations) has the rules.
 An exhaustive model in Python came first, with three clusters, two events and one forced log. Its first draft, in which a leader stops at any later epoch and silence counts as death, broke in five ways in 333,817 states.
 With five mends it broke in none of 123,564, and leaving out any one mend brought one violation back:
 

@@ -1,9 +1,12 @@
 # Two equal payments must not both succeed
 
+- **Topic:** Wallets and the public ports
+- **Summary:** A repeat gets `already known` at any age, and only a client that keeps resending gets the hash.
+
 **Problem.** Two equal payments that are signed with one nonce are the same bytes, and only one is made. Release 0.3.0 [failed the second](repeated-sends.md) only within 500 ms of the first.
 A wallet that reads its nonce at `latest` has the same nonce for 17 s, so it saw two successes.
 
-We had [argued](three-limits-of-a-wallets-answers.md) that no fix exists while a resend must get the hash: whenever the retrying program gets it, the paying wallet could ask too.
+We had [argued](bugs/three-limits-of-a-wallets-answers.md) that no fix exists while a resend must get the hash: whenever the retrying program gets it, the paying wallet could ask too.
 That argument compares only single requests. **The two have different pasts.** A retrying program has already been told `already known`, and has asked again. viem and ethers report the error and stop.
 
 | Option | Result |

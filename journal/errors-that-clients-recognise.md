@@ -1,5 +1,8 @@
 # Errors in the words that clients recognise
 
+- **Topic:** Wallets and the public ports
+- **Summary:** Keep the codes, and use the words that stock clients match.
+
 **Problem.** A model that tried Kestrel as a dapp developer ran Ponder over 30,004 events. It did not recognise `try the block range [0x5b, 0x8a]`, and exited after 64 s. With a proxy that changed those words, it finished in 15 s.
 Ethereum's error codes say little, so each client matches on text. We read what they match.
 

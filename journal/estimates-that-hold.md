@@ -1,5 +1,9 @@
 # Estimates that hold
 
+- **Topic:** Wallets and the public ports
+- **Summary:** An estimate applies the chain's own rules, and covers inner calls and the next block.
+- **Overturned by:** What it compares: [estimates-with-other-effects](bugs/estimates-with-other-effects.md)
+
 **Problem.** An estimate ran plain EVM rules and took any success for the same outcome. It passed for transactions that admission turned away
 (size, price, a fee cap past the balance) or that execution refused (burnt cash). Worse, it gave limits with which a transaction succeeded and did
 not do its job: an account contract called a payroll, the payroll ran out of gas, and the caller ignored it.

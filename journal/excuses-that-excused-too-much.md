@@ -1,7 +1,10 @@
 # The checker's excuses excused too much
 
+- **Topic:** Testing
+- **Summary:** The independent check excuses a changed answer only by a loss that Harrowgate has published, and that had a cause.
+
 **Problem.** A lost block lets a provisional answer change, so the [independent check](independent-check.md) must know which blocks were lost. It guessed, from freezes and from statuses that nodes took back.
-A model that triaged the open bugs showed that the guess erred both ways. It [saw only blocks that had been `proposed`](the-checker-dated-a-loss-too-early.md), so it failed a correct run in which a freeze lost only the open block.
+A model that triaged the open bugs showed that the guess erred both ways. It [saw only blocks that had been `proposed`](bugs/the-checker-dated-a-loss-too-early.md), so it failed a correct run in which a freeze lost only the open block.
 And any freeze excused any change in flight, even one that had cost no block. That model listed five more exceptions that nearly always held.
 
 | Option | Result |

@@ -1,5 +1,8 @@
 # Should rpc nodes execute, or receive results?
 
+- **Topic:** The log and its followers
+- **Summary:** An rpc node executes the chain itself, instead of receiving results.
+
 **Problem.** Every rpc node executes every transaction, so adding one adds a whole chain's work. The other design sends it each
 block's transactions, receipts and state delta, which it checks against the header's three roots.
 

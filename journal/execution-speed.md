@@ -1,5 +1,9 @@
 # Where execution's time goes
 
+- **Topic:** Execution and state
+- **Summary:** Where execution's time goes, and why reading ahead was first left out.
+- **Overturned by:** Reading ahead: [rate-on-dedicated-machines](rate-on-dedicated-machines.md)
+
 The aim was 250,000 tx/s on one thread, and a 100,000-transaction block sealed in about 100 ms. **Both were missed**
 in the only conditions measured: a 32-core EPYC VM shared with other builds, at a load average of 24 to 100, where
 runs of one binary differ by a factor of two. Nothing here was measured on a quiet machine.

@@ -1,5 +1,8 @@
 # One interface below the rules
 
+- **Topic:** Execution and state
+- **Summary:** The rules run over one interface, with a serial executor as the reference.
+
 **Problem.** One type held the consensus rules, the cache of state, the threads that read ahead and the machinery for rewinds. Nothing could check the fast path against
 a plain one except by running it a step at a time, through the same cache. Metering and a faster executor are both to come, and each would have had to edit the other.
 

@@ -1,5 +1,8 @@
 # Failed syncs, and copies that stopped their sources
 
+- **Topic:** Replication
+- **Summary:** A start trusts nothing in the page cache, and serving a copy never stops its source.
+
 ## A failed sync
 
 One sync of the Raft log was failed on each replica in turn, each was restarted, and later the power was cut. All six replicas of both groups then

@@ -1,5 +1,9 @@
 # Fan-out of the feeds
 
+- **Topic:** The log and its followers
+- **Summary:** In a large cluster, one level of rpc nodes relays the feeds.
+- **Overturned by:** Trust in relays: [signed-feeds](signed-feeds.md)
+
 **Problem.** A large cluster has 440 followers, and each needs every record. At 100,000 tx/s the log is about 20 MB/s, so four
 replicas would send 2 GB/s each.
 

@@ -1,5 +1,8 @@
 # One fault injector
 
+- **Topic:** Testing
+- **Summary:** One injector makes bad links, bad syncs, wrong clocks and power cuts.
+
 The first tap could cut links and lose replies. It could not fail a sync, move a clock or cut the power, and the only power-cut
 test used `SIGKILL`, which leaves the page cache intact. That test would have passed with every sync removed. Three kinds of test
 (Rust, `kestrel bench`, and the Python check) needed the same faults, without root.

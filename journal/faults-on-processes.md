@@ -1,5 +1,9 @@
 # Faults on real processes
 
+- **Topic:** Testing
+- **Summary:** Links are cut inside the node, with no need for root.
+- **Overturned by:** [fault-injector](fault-injector.md)
+
 ## Cutting traffic without root, and without a switch in the product
 
 | Option | Verdict (argued) |

@@ -1,5 +1,8 @@
 # What Harrowgate streams, and what that costs it
 
+- **Topic:** Legs and the hold list
+- **Summary:** Harrowgate streams the hold list to every follower, and its open allocations to builders.
+
 Under the hold list, two streams leave the ledger. Every follower needs the list before it can execute a leg, so that stream is on the
 path of every block and of `refusing`. Builders also need a copy of all open allocations, of which each bank may have a million.
 

@@ -1,5 +1,9 @@
 # 50,000 a second on one machine
 
+- **Topic:** Measurements
+- **Summary:** Why 50,000 transactions a second were first missed on one machine.
+- **Overturned by:** The design that it proposed: [hold-list](hold-list.md)
+
 Seven processes execute everything, on 32 virtual cores. **The rate was not reached in any run below.** All use
 `kestrel bench workloads/50k.toml --verifiers 1`, cut to 30 or 40 s, once each. Only run 4 had the machine to itself. In the
 others, other work took a third of it or more, so their rates say more about that work than about the change.

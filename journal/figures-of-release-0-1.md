@@ -1,5 +1,8 @@
 # Figures of release 0.1.0 on one machine
 
+- **Topic:** Measurements
+- **Summary:** Release 0.1.0 and the builds before it, on one machine.
+
 These were measured on release 0.1.0, or on the earlier commit named, by [the manual's method](../docs/performance.md#method). `baseline` is the tag of the first
 complete version (6af06e9), run alternately with the commit named unless the section says otherwise. No run had a violation or left a transaction open.
 

@@ -1,11 +1,14 @@
 # Figures of release 0.4.0
 
+- **Topic:** Measurements
+- **Summary:** Every run of that release beside the older figure. The runs found three faults.
+
 **The problem.** Most figures in the manual were of releases 0.1.0 to 0.3.0. The floods and the sweeps of faults had not been timed on an idle machine since 0.2.0, although admission, the transport and the provers' jobs had all been rebuilt.
 So they were run again, and this entry has every run. The older figures are from [their own entry](figures-of-releases-0-2-and-0-3.md).
 
 **That found three faults,** none of which a test could show, since no test asserts speed:
 
-1. [A deposed leader kept the provers](a-leader-that-names-itself.md) for seconds.
+1. [A deposed leader kept the provers](bugs/a-leader-that-names-itself.md) for seconds.
 2. [A flood of large batches](#floods) got honest payments from the same address shed.
 3. [The budget policy](#leg-policies) had stopped keeping up.
 

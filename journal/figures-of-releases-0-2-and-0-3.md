@@ -1,5 +1,8 @@
 # Figures of releases 0.2.0 and 0.3.0
 
+- **Topic:** Measurements
+- **Summary:** The runs of those releases that the manual no longer carries, on one machine and on many.
+
 The manual once had six pages of measurements, most of them of releases that nobody would install any more. A reader could not tell which still held. It now keeps one page, [Performance](../docs/performance.md), with the figures that a user needs.
 These are the sections that were taken out, as they stood, with their methods. "This code" and "this page" in them speak of that time.
 
@@ -215,7 +218,7 @@ The number of open transactions, which is the rate times the mean wait, stayed w
 Just after the load, a wiped ledger replica voted again in 15 s, a wiped log replica in 2.6 s, and a wiped builder was ready in 2.7 s. The targets are 60, 60 and 30 s.
 
 Every process was then killed, and every data folder deleted. `kestrel restore --from-archive` took 65 s for both groups and lost about 2 s, and both groups were ready within 70 s of `kestrel bootstrap`.
-But the builder and the rpc node that we looked at began from block 0, and not from an archived state, and had reached block 160 of 2,032 at most when the test was stopped. So the target of serving within 10 minutes was **missed**. The [likely cause](a-restore-ignored-the-archived-state.md) is fixed, and the run has not been repeated.
+But the builder and the rpc node that we looked at began from block 0, and not from an archived state, and had reached block 160 of 2,032 at most when the test was stopped. So the target of serving within 10 minutes was **missed**. The [likely cause](bugs/a-restore-ignored-the-archived-state.md) is fixed, and the run has not been repeated.
 
 ### Three sites
 
@@ -395,7 +398,7 @@ From the same runs, with the start of the process included. Each figure is the m
 ## Floods: measured figures
 
 What ordinary payments wait while somebody floods the chain. [The chain](../docs/chain.md#heavy-transactions) and [Admission](../docs/admission.md) describe the defences and what a flood
-costs its sender, and [Workloads](../docs/workloads.md#floods) each flood. **The figures are of release 0.2.0 and builds before it, except in [the last section](#release-030).**
+costs its sender, and [Workloads](../docs/bench.md#floods) each flood. **The figures are of release 0.2.0 and builds before it, except in [the last section](#release-030).**
 
 **Method.** One run each, on an 8-core AMD EPYC VM that also held the generator. The reference load and the flood last 40 s, with 3 confirmers. Append `[system]`, `confirmers = 3`,
 `[[phase]]` and `duration_s = 40` to the file, and run:
@@ -525,7 +528,7 @@ Then every node got [the injector's](../docs/faults.md#the-fault-injector) fault
 | 10 Mbit/s | | | | 191 s | 43 s |
 | 10 Mbit/s | 500 ms | 1 s | 5 s | 305 s | 94 s |
 
-At 500 ms each way, reads at `latest` are marked stale, since [the check of the head](../docs/consistency.md#reads-never-go-back) has 1 s.
+At 500 ms each way, reads at `latest` are marked stale, since [the check of the head](../docs/ethereum-methods.md#reads-never-go-back) has 1 s.
 
 ### Half an hour of random faults
 
@@ -602,7 +605,7 @@ allocations with no named drawer, in batches of 400. `workloads/edits.toml` is a
 | Memory of a replica that does not lead | 0.9 GiB | 1.2 to 1.5 GiB, as it has been since 35 million |
 | Memory of the leader | 1.4 GiB | 2.6 GiB |
 | A replica that has lost its disk votes again, over loopback | | 10 s |
-| With every disk lost, [a restore from a folder](../docs/backups.md#restoring-from-the-archive) answers a bank again | | 41 s |
+| With every disk lost, [a restore from a folder](../docs/recovery.md#restoring-from-the-archive) answers a bank again | | 41 s |
 
 ### Execution alone
 
@@ -715,7 +718,7 @@ A year at 1,500 a second is 47 billion transactions in 16 million blocks. This i
 | A node's memory | 17.5, for the last 8 blocks | That, and a cache of 32 MiB |
 
 A search would then read about 25 parts, of which 21 at most are in the archive. It reads those at once, and two pages of each in turn, since the pages above are cached. A receipt takes three more reads. So it is
-under 50 ms only if the archive answers in under 9 ms. A new node would read 0.8 TB before it could say `null`, and **would need 17 days for all of that year's receipts**, so give it [a trusted catalog](../docs/history.md#whom-a-node-trusts).
+under 50 ms only if the archive answers in under 9 ms. A new node would read 0.8 TB before it could say `null`, and **would need 17 days for all of that year's receipts**, so give it [a trusted catalog](../docs/followers.md#whom-a-node-trusts).
 
 ### The payout example
 

@@ -1,5 +1,8 @@
 # Figures over time
 
+- **Topic:** Measurements
+- **Summary:** Earlier figures, commit by commit.
+
 Measured on one 32-core machine, one run each. [Performance](../docs/performance.md) has the current figures.
 
 | Commit | Load | Worst-window p99 | `busy` | µs a transaction: rpc, verifiers, builders |

@@ -1,5 +1,9 @@
 # Finding a leader that may only be slow
 
+- **Topic:** Replication
+- **Summary:** A caller tries other replicas beside a silent leader, and knows whether its call was sent.
+- **Overturned by:** A budget for those calls: [health-and-hedges](health-and-hedges.md)
+
 ## Problem
 
 A killed leader resets its connections, so callers move on at once. A paused or cut-off one says nothing,

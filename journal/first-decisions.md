@@ -1,5 +1,9 @@
 # Decisions made before any code
 
+- **Topic:** Legs and the hold list
+- **Summary:** The log stamps and cuts, builders have no leader, legs are held before the proof, and a hash has one outcome.
+- **Overturned by:** Signed denials: [hold-list](hold-list.md). The gateway's check of every ID: [gateway-table](gateway-table.md). The rule for restarts: [bad-disk-rule](bad-disk-rule.md)
+
 Each of these is a first guess that did not survive. **None of the evidence on this page is from the
 real system**: it is a model, a mock or an argument, as each row says. Later entries add measurements.
 

@@ -1,5 +1,9 @@
 # One outcome for each hash, with no index in the log
 
+- **Topic:** Wallets and the public ports
+- **Summary:** An rpc node reports only a hash's first outcome, with no index in the log.
+- **Overturned by:** When it looks a hash up: [history-in-files](history-in-files.md)
+
 **Problem.** The log used to take each hash once, and to say where it was. It now takes any number of copies and keeps no index
 (`log-hash-index.md` has what that index cost). Execution skips a copy that is queued or has a tombstone, and refuses one whose nonce is spent.
 So a finalized payment can be refused as `nonce_used` in a later block. A wallet that was shown that would pay again. The reasoning here is

@@ -1,5 +1,9 @@
 # Floods and faults on eight cores
 
+- **Topic:** Measurements
+- **Summary:** The first timings of floods and machine faults under version 2, and what they missed.
+- **Overturned by:** Floods: [an-income-for-heavy-work](an-income-for-heavy-work.md)
+
 **Problem.** Metering, admission and the handling of slow machines were built on a host whose load average was 150 to 400, so none of their targets had been timed.
 
 **Method.** Each workload ran once, at the reference rate with 3 confirmers, on an 8-core machine that held the whole cluster (about 40 processes) and the

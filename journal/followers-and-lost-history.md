@@ -1,5 +1,8 @@
 # A follower notices lost history
 
+- **Topic:** The log and its followers
+- **Summary:** A follower keeps checking that both groups still have what it has read.
+
 When Harrowgate lost committed blocks, rpc nodes went on calling them final, with no warning. A follower asked for the head once, at its
 start, and was content to be at or past it. Its feed was silent, since a replica sends nothing to a follower that is ahead.
 

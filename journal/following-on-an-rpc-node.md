@@ -1,5 +1,8 @@
 # What following costs an rpc node
 
+- **Topic:** Wallets and the public ports
+- **Summary:** Open transactions lie in log order, are checked only on demand, and reach the history through several threads.
+
 **Problem.** At 400,000 transactions a second an 8-core node has 15 µs for each, and execution with its state root should take about 7. Every node pays for following the whole chain, whereas sends and
 queries are shared out among the nodes. And no one thread may spend 2.5 µs.
 

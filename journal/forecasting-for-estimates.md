@@ -1,6 +1,9 @@
 # Estimates run the waiting transactions, and no longer guess about them
 
-**Problem.** Execution stops at the first question that Harrowgate has not answered, and a new transaction runs after everything that waits there. [Earlier fixes](an-estimate-for-a-factorys-contract.md) guessed
+- **Topic:** Wallets and the public ports
+- **Summary:** In an outage, estimates and nonces run the waiting transactions under two scenarios, and guess nothing.
+
+**Problem.** Execution stops at the first question that Harrowgate has not answered, and a new transaction runs after everything that waits there. [Earlier fixes](bugs/an-estimate-for-a-factorys-contract.md) guessed
 from the shape of the sender's waiting transactions whether they might give its payee code, and a scan of opcodes guessed whether an account might spend further nonces. Two tests still showed a payment
 to a contract estimated at 21,000 gas, which then ran out of gas and paid. The guesses also failed good estimates, such as that of any payment behind its sender's token transfer.
 

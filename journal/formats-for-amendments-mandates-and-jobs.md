@@ -1,5 +1,8 @@
 # Formats for amendments, mandates and provers' jobs
 
+- **Topic:** Replication
+- **Summary:** Specified, and not built.
+
 Three planned features change the same few types, so their formats were settled together, to check that [the encoding](an-encoding-that-can-grow.md) has room for them.
 The rest is argued and not measured. Until version 4 is released they may join it. After that they need version 5.
 

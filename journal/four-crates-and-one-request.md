@@ -1,5 +1,8 @@
 # The rpc crate became four, and a call's context an argument
 
+- **Topic:** Wallets and the public ports
+- **Summary:** The rpc node is four crates, and a call's caller and freshness are an argument.
+
 ## The problem
 
 A model that reviewed the design of release 0.5.0 found two programs in the `rpc` crate's 20,500 lines: what faces wallets, and what follows the chain. It took 51 s of a release build's 163 s.

@@ -1,5 +1,8 @@
 # Frames in place of gRPC
 
+- **Topic:** Replication
+- **Summary:** Calls between nodes are frames on one stream, since a gRPC call touched far more code than its work.
+
 **Problem.** The ten replicas took 214 of the 489 µs that all nodes spent on a transaction at 20,000 a second, and most of an idle deployment's 1.7 cores.
 [An earlier profile](what-a-replica-pays-for.md) showed that they pay for each message and each wake-up, and that tuning had reached its end.
 

@@ -1,5 +1,9 @@
 # Fresh memory
 
+- **Topic:** Execution and state
+- **Summary:** Keep memory touched and ready, since fresh pages slowed a run's first blocks.
+- **Overturned by:** Touching it ahead: [layers-and-speculation](layers-and-speculation.md)
+
 **Problem.** At a high rate the worst window was nearly always the first. Seals took 400 ms in the first ten blocks and 130 ms later, and a new chain could turn half of its first 10 s away.
 
 Profiles had shown the kernel clearing pages, and that was taken for a small, fixed cost. Measured directly, the first touch of a gibibyte took **3.2 to 4.6 s** on this VM, whose

@@ -1,5 +1,8 @@
 # Front nodes
 
+- **Topic:** Wallets and the public ports
+- **Summary:** A front asks rpc nodes self-contained questions over one session each, so that failing over is asking again.
+
 **Problem.** Every rpc node executes the whole chain, so more room for wallets meant more copies of that work. A prototype had measured the split at 1,500 payments a second: 94 µs of CPU a payment for following, and 349 for clients.
 At 30,000 a second, 510,000 wallets wait at once, which is over 30 nodes' worth of connections. [The rpc node had been split](splitting-the-rpc-node.md) so that a network could go between its halves.
 
@@ -34,7 +37,7 @@ If the session ends first, nobody knows whether the client has those logs, so th
 - Subscriptions first ended with their rpc node, so one restart closed sockets at every front. Those that follow blocks now resume at another node.
 - A model that tested fronts found that after a forced recovery a front kept the undone head, 111 while the chain was at 22, and so held no call. The head was the highest ever heard. It is now the highest of the open sessions.
 - We expected fronts to lower the CPU of a payment, through batches. They only move it: 874 µs at the rpc nodes alone became 565 there and 455 at four fronts, in one run each.
-  Both runs had [needless forecasts](fills-forecast-for-nothing.md). A front's profile is flat. The kernel has 27%, nearly half of that in switching and waking threads, the allocator about 8%, and no function of ours over 1.2%.
+  Both runs had [needless forecasts](bugs/fills-forecast-for-nothing.md). A front's profile is flat. The kernel has 27%, nearly half of that in switching and waking threads, the allocator about 8%, and no function of ours over 1.2%.
   A front on one core takes 43 µs for a call, and one with eight threads over 100 for each of a payment's four. The calls and the HTTP versions differ, but that suggests a runtime for each core as the next thing to try.
 
 [The figures](../docs/performance.md#front-nodes) for connections and for scaling are in the manual.

@@ -1,5 +1,8 @@
 # The gateway remembers 65,536 IDs
 
+- **Topic:** Legs and the hold list
+- **Summary:** The gateway remembers 65,536 IDs, and Harrowgate denies any older repeat.
+
 **Problem.** Version 1's gateway kept every ID in a map, which cost each follower about 150 bytes a leg for ever: 1.6 GB a day at 120 legs a second. With the
 hold list, Harrowgate denies any repeat before the proof, so the gateway need not remember at all. It still should catch a recent repeat, because a revert is what
 wallets and contracts already expect.

@@ -1,5 +1,8 @@
 # Going on after a halt
 
+- **Topic:** Replication
+- **Summary:** One command lets a halted group go on with its running replicas.
+
 [The bad-disk rule](bad-disk-rule.md) halts a group after a power cut from which one machine does not return. That is an ordinary disaster, and nearly always nothing is lost. The only way on was forced
 recovery: stop every survivor, compare them by hand on their own hosts, edit the topology, force one, and have all others copy its tables.
 

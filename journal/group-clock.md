@@ -1,5 +1,9 @@
 # A group's clock
 
+- **Topic:** Replication
+- **Summary:** A group's time runs on monotonic clocks, and slews towards a majority's wall clocks.
+- **Overturned by:** The limit of 15 minutes: [a-second-opinion-on-the-time](a-second-opinion-on-the-time.md)
+
 An entry's time was the greater of the leader's wall clock and the group's own time. With every clock 8 hours ahead for a moment, both groups stayed 8 hours ahead
 for good: live allocations expired, and new ones were refused as already past. The simulation had hidden this by skewing its clients too.
 

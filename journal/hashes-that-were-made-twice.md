@@ -1,5 +1,8 @@
 # Hashes that were made twice
 
+- **Topic:** Execution and state
+- **Summary:** The EVM reuses the hashes that found a token's balances.
+
 **Problem.** A lone Keccak permutation costs seven times one in a batch, and scalar Keccak was still 3.7% of a whole cluster's samples, more than all the batched hashing.
 
 | Where | Cause | Gain by itself |

@@ -1,5 +1,9 @@
 # Readiness and hedges that do not make things worse
 
+- **Topic:** The log and its followers
+- **Summary:** A node that is behind or stuck is not ready, and hedged calls have a budget.
+- **Overturned by:** Builders, feeds and readiness: [judging-against-peers](judging-against-peers.md). Large requests: [copies-of-large-requests](bugs/copies-of-large-requests.md)
+
 ## When an rpc node is not ready
 
 **Problem.** An rpc node stayed ready when it was cut off, or when its disk was stuck, so a balancer kept sending it half of all payments.

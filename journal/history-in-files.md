@@ -1,5 +1,8 @@
 # An rpc node's history as files
 
+- **Topic:** Wallets and the public ports
+- **Summary:** An rpc node keeps a window of block files, and reads the rest from the archive against hashes that it computed itself.
+
 **Problem.** An rpc node kept every outcome in its tables, with a row for each hash. That was 350 bytes a transaction on every node, for good: 16 TB a year at the reference load.
 A node that lost its disk fetched all of it again, and could not say `null` or `nonce_too_low` until it had. The log had a window and an archive by then, but its trick did not carry over.
 The log's replicas are trusted, and their group records each segment's hash. An rpc node may be broken into, and must not be able to mislead another.

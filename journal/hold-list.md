@@ -1,5 +1,8 @@
 # One list of holds
 
+- **Topic:** Legs and the hold list
+- **Summary:** Harrowgate judges legs in the order of execution, on one hash-chained list that every node follows.
+
 This replaces [denials in the log](denials-in-the-log.md), [pacing](pacing-the-draft.md) and [cheap rewinds](cheap-rewinds.md).
 
 **Problem.** In protocol version 1, every node executed as if each leg would be held, and rewound when a denial arrived. Holds were keyed by

@@ -1,5 +1,8 @@
 # Holding a wallet's call for its receipt
 
+- **Topic:** Wallets and the public ports
+- **Summary:** Hold a receipt's call at a URL for wallets, and not by default, until the transaction is 25 s old.
+
 **Problem.** The floor was met only by the generator's own batches. A model that studied real clients put a counting proxy between them and a node that carried 1,500 payments a second.
 One payment by viem took 25 calls and one by ethers 54, and each downloaded 16.8 MB. After a `null` receipt both read every block whole, to look for a replacement that Kestrel never has.
 For all wallets that would be 25 GB/s, and it grows with the square of the rate. Even viem with that check off took 32 calls and 212 kB, and cost the rpc nodes about 3,600 µs.

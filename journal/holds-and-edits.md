@@ -1,5 +1,9 @@
 # How edits wait for holds
 
+- **Topic:** Legs and the hold list
+- **Summary:** An edit that waits is three fields of its allocation, not a queue.
+- **Overturned by:** How holds are keyed and when they end: [hold-list](hold-list.md)
+
 **Problem.** A held leg must pass the commit's test whatever its banks do next, and several edits can be pending
 on one allocation at once. Everything here is argued, and then checked by the seeded property test in
 `crates/ledger/tests/ledger/properties.rs` (100 seeds of 400 steps). Nothing was built both ways.

@@ -1,5 +1,8 @@
 # A damaged journal left silent holes
 
+- **Topic:** Replication
+- **Summary:** Marks in the tables reveal writes that a damaged journal has lost.
+
 ## How we knew
 
 The black-box check truncated a stopped ledger's older fjall journal. The replica started, voted, and

@@ -1,5 +1,9 @@
 # Idle cost
 
+- **Topic:** Execution and state
+- **Summary:** Small processes use no huge pages, and genesis is built in slices.
+- **Overturned by:** Giving memory back: [what-an-edit-costs](what-an-edit-costs.md)
+
 **Problem.** The reference deployment is 114 processes that each do little. Together they took 42 GiB and 6 cores.
 
 These are single runs of the reference workload for 50 s, on one 8-core VM that it nearly saturated. That VM's CPU times vary by a third between runs. Memory is the sum of

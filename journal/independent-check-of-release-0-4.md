@@ -1,5 +1,8 @@
 # The independent check of release 0.4.0
 
+- **Topic:** Testing
+- **Summary:** A model that wrote none of the release listed its promises, and checked records of clients against them.
+
 **By** a model that wrote none of the product, and none of [the earlier check](independent-check.md).
 
 It listed the promises from the brief and the manual before it read `tests/independent`. Since the last release, the features' own authors had extended that check, so it was audited before it was trusted.
@@ -73,7 +76,7 @@ A star marks a check that the audit added or tightened.
 
 ## What was not checked
 
-Most of these have [tests by their authors](../docs/testing.md#the-tests-of-each-promise), but no independent one.
+Most of these have [tests by their authors](../docs/contributing.md#the-tests-of-each-promise), but no independent one.
 
 - Anything about speed or size: P10 to P12, a send's 8 s, and the brief's 40 banks, 3,000 edits a second and 1,000 processes. The usual load here is about 50 transactions and 40 commands a second, on one machine.
 - That a bad leg is dropped *before* the proof, which cannot be seen from outside.

@@ -1,5 +1,8 @@
 # The independent check on protocol version 2
 
+- **Topic:** Testing
+- **Summary:** What that check needed for protocol version 2, and found there.
+
 Version 2 changed how legs are judged, what a send answers and which disks may be lost. The check was brought up to date from the
 documents alone. All figures are from one 32-core machine at a load average of 120 to 190.
 

@@ -1,5 +1,8 @@
 # What the independent check found, and what it first missed
 
+- **Topic:** Testing
+- **Summary:** A check that knows only the documents and the public interfaces, and what it found.
+
 The check knows only the documents and the public interfaces. All figures here are measured, on one busy machine.
 
 ## Thirty clean runs hid a data loss

@@ -1,9 +1,12 @@
 # `init` holds no other party's secret
 
+- **Topic:** Operating
+- **Summary:** `init` takes only hashes and public keys, version 6 ends first keys, and nothing is served below version 5.
+
 ## The problem
 
 On a new chain of release 0.5.0, a token from `cluster.json` moved all of a bank's cash while `kestrel status` exited with 0. That lasted until the approver replaced its token, which the operator could do too.
-Two older holes had the same root: [first tokens worked below version 5](first-tokens-work-before-the-activation.md), and [keys that `init` made confirmed blocks](the-operator-had-participants-keys.md).
+Two older holes had the same root: [first tokens worked below version 5](bugs/first-tokens-work-before-the-activation.md), and [keys that `init` made confirmed blocks](bugs/the-operator-had-participants-keys.md).
 Each earlier fix had taken rights from a secret that the operator already held, at some later step that nobody had to take.
 
 ## The decision

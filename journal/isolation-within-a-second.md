@@ -1,5 +1,8 @@
 # Leaving the balancer within a second
 
+- **Topic:** Wallets and the public ports
+- **Summary:** A node tells a partition from an election by whether either group's majority answers.
+
 **The problem.** A model that tested release 0.3.0 cut off one site of three. Its rpc node stayed in the balancer for about 5 s, and 26 to 38 stock payments failed, at eight a second.
 The site's replicas went on sending heartbeats for 1.1 s, and the node then waited for 3 s of silence.
 

@@ -1,5 +1,8 @@
 # Judging feeds, builders and rpc nodes against their peers
 
+- **Topic:** The log and its followers
+- **Summary:** Feeds race their sources, a standby pings the lead, and an rpc node sheds only if no peer keeps up.
+
 **Problem.** Only Raft leaders were compared with their peers. Everything else waited out a fixed time, and the sweeps had run only at 100 transactions a second.
 At the reference rate, with five replicas a group on eight cores, the first sweeps cost up to 1.78 s for a slow link and 2.30 s for a capped one, and earlier runs
 had turned sends away around a frozen or cut-off machine.

@@ -1,5 +1,8 @@
 # Keeping track of provers
 
+- **Topic:** Builders and provers
+- **Summary:** Give a block its second prover as soon as one is spare, and ask silent provers what they are doing.
+
 A builder's table of provers comes from the log, where provers announce starts and proofs, and from its own calls.
 It was wrong in three ways, each of which cost time. Figures are from the simulation (1 s blocks, 5.5 s proofs, so a
 floor of 6.5 s) unless they say otherwise.

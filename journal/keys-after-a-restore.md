@@ -1,5 +1,8 @@
 # No replaced key outlives a review
 
+- **Topic:** Operating
+- **Summary:** `reopen` replaces the secrets that cost nothing to replace, and waits for each other key that the archive or a verifier shows to have changed.
+
 ## The problem
 
 [Rejoining](each-bank-rejoins.md) covered banks' tokens and allocations. A model that read it found that a restore still revived a participant's key, the service keys and the builders' token, and `reopen` said nothing.
@@ -36,7 +39,7 @@ A token can simply end. A key cannot, because no block commits without it.
 - `reopen` needs over half of the provers.
 - A participant that has made a key and never used it holds up a review, until it uses that key or both officers register its present one. `participant make-keys` makes such a key when it renews the key of the certificates.
 - The ledger's old key still signs during the review, unless the operator rotates it first.
-- No node can witness a change of the account for fees that the archive lacks. Both officers made it, and were told.
+- No node can witness a change of the account for fees that the archive lacks. Both officers made it, and were told. [That was wrong.](bugs/four-gaps-in-the-review.md)
 
 ## How it is checked
 

@@ -1,5 +1,8 @@
 # Lanes for AVX2
 
+- **Topic:** Execution and state
+- **Summary:** Keccak and the curve arithmetic are generic over AVX-512 and AVX2.
+
 **Problem.** All the vector code needed AVX-512, and signatures its IFMA extension too. Many rented machines have neither, including some on which releases are compared. There a model that profiled 0.3.0 found
 Keccak at 22 µs a transaction in every follower, and admission at 37 µs.
 

@@ -1,5 +1,9 @@
 # An executor for 400,000 transactions a second
 
+- **Topic:** Execution and state
+- **Summary:** Writes go to immutable layers that other threads speculate on, and a block is sealed while its child runs.
+- **Overturned by:** The layers: [waves](waves.md)
+
 **Problem.** Every builder, verifier and rpc node executes the whole chain. At 400,000 transactions a second on eight cores, one thread has 2.5 µs for each, and the process about 15 µs.
 The old benchmark timed only the executor. The new one drives a whole `Chain` from packed batches to commits, with eight blocks in flight:
 

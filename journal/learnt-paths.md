@@ -1,5 +1,9 @@
 # Calls run along paths that a node learns from revm
 
+- **Topic:** Execution and state
+- **Summary:** Legs and token transfers replay a recorded run of revm under guards, and stale speculations are mended.
+- **Overturned by:** Mending: [waves](waves.md)
+
 **Problem.** One thread executes, and it stopped the chain at 250,000 to 450,000 transactions a second. A model that profiled release 0.5.0 found 2.2 to 3.4 µs on that thread for each transaction, and about 5 more on the threads that speculate.
 Every leg ran on revm there, since each moves the gateway's running hash. So did every token transfer whose balances had just changed, and with a few busy accounts that is many.
 

@@ -1,5 +1,9 @@
 # Keeping a large commit out of banks' way
 
+- **Topic:** Legs and the hold list
+- **Summary:** Keep the work of a large commit out of the way of banks' edits.
+- **Overturned by:** That a commit is written in its own entry: [a-commit-of-64000-legs](a-commit-of-64000-legs.md)
+
 **Problem.** An edit should be answered within 25 ms at p99, while a block of 8,000 legs commits every 2 s. The commit
 is one Raft entry, and edits queue behind it. A stall of 20 ms is 1% of the time, so that is about the budget.
 

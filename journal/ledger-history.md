@@ -1,5 +1,8 @@
 # What Harrowgate may forget
 
+- **Topic:** The log and its followers
+- **Summary:** The ledger archives its history as one stream of records, and keeps only digests. A command states its time in its ID.
+
 **Problem.** Every edit and leg left about 300 bytes in the ledger's tables for good: 80 GB a day at the reference load, all of which a wiped
 replica had to copy. The aim was under 20 bytes a transaction, with one edit for each. The log's rules for dropping a segment could be reused as they were. The
 hard part is that the log's machine never reads its history, and the ledger's does: for a settled ID, a used `commandId` and an ended allocation.

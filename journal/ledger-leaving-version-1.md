@@ -1,5 +1,8 @@
 # How the ledger leaves version 1
 
+- **Topic:** Replication
+- **Summary:** The ledger applies old entries exactly as 0.1.0 did, until an upgrade entry.
+
 **Problem.** A replica that stops under release 0.1.0 has tables as of its last checkpoint, and Raft entries after that. Banks have
 had the answers to those entries. Each replica stopped at a different checkpoint, and one with an empty disk may replay the whole log.
 The new release must bring all of them to the same state, with the same statements, and only then change the rules.

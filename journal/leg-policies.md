@@ -1,5 +1,9 @@
 # Hold, rebuild or budget
 
+- **Topic:** Legs and the hold list
+- **Summary:** Hold each leg, instead of rebuilding blocks or capping the legs in flight.
+- **Overturned by:** That the other two stay: [one-home-for-the-holds](one-home-for-the-holds.md)
+
 **Problem.** A block commits only if every one of its legs still can, and banks edit allocations during the 15 s that its proof
 takes. One broken leg loses the block and every block built on it. A model said that this livelocks at Harrowgate's load, so we
 built all three policies and ran them. [Performance](figures-of-releases-0-2-and-0-3.md#leg-policy) has the table and the plot.

@@ -1,5 +1,8 @@
 # A generator that shares a machine with the cluster
 
+- **Topic:** Testing
+- **Summary:** The generator is cheap enough to share a machine with the cluster.
+
 The target is 50,000 transactions a second on one 32-core machine, generator included. With the reference mix that is also
 12,000 edits and, at 0.1 a second for each of 850,000 open transactions, 85,000 status queries a second. Whatever the generator
 burns, the cluster loses. The costs below are argued from per-core rates unless they say measured.

@@ -1,5 +1,9 @@
 # Cuts are a debt, not a timer
 
+- **Topic:** The log and its followers
+- **Summary:** The log cuts only while it owes a block, so an idle chain makes none.
+- **Overturned by:** [log-without-an-index](log-without-an-index.md), [block-timestamps](block-timestamps.md). Its clock: [group-clock](group-clock.md)
+
 A block ends only at a cut, and some outcomes need a block after the transaction's own: a parked nonce is
 refused 30 s later, and released transactions may not fit. An idle chain should still make no blocks. So
 when may the log stop cutting? All of this is argued, and pinned by unit tests.

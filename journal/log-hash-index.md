@@ -1,5 +1,9 @@
 # The hash index: only the leader reads it
 
+- **Topic:** The log and its followers
+- **Summary:** The log takes each hash once, and only its leader reads the index.
+- **Overturned by:** [log-without-an-index](log-without-an-index.md), [tombstones](tombstones.md)
+
 The log takes each hash once, ever. At 100,000 transactions a second the thread that applies commands has
 10 µs for each, and nearly every lookup is a miss among all the hashes there have ever been.
 

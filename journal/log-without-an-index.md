@@ -1,5 +1,8 @@
 # Leaving the log's index behind
 
+- **Topic:** The log and its followers
+- **Summary:** The log takes any number of copies and cuts for ever; old entries keep their old rules.
+
 Protocol version 2 lets execution skip repeated copies, so the log needs no index of hashes
 ([what that index cost](log-hash-index.md)), and it cuts for ever instead of [keeping a debt](log-cuts.md). Removing both is easy. The
 difficulty is a group that release 0.1.0 left behind.

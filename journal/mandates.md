@@ -1,5 +1,8 @@
 # Mandates: going on without a participant
 
+- **Topic:** Builders and provers
+- **Summary:** A participant names deputies. Seals are checked at every commit, and Harrowgate remembers each absence.
+
 ## The problem
 
 Every participant's verifier had to confirm every block. A model that tested release 0.3.0 took one participant down for 60 s, and every wallet waited 62 to 64 s longer. A stall also refuses good payments, 1.3 to 2.2% in that run, because edits overtake their legs.

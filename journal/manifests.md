@@ -1,12 +1,15 @@
 # A restore reads manifests, and not a listing
 
+- **Topic:** Operating
+- **Summary:** A restore reads the newest head of a tree of pages, and lists only what came after it.
+
 ## The problem
 
 Release 0.3.0 found the log by listing every segment and linking the names, each of which holds the hash before it and its own. It then read every segment.
 Models that tested the archive from outside showed four faults, all of which come from inferring what nobody had recorded:
 
-- A listing cannot show what is absent. With the second of ten segments deleted, head 179 [came back as 10](a-missing-segment-cost-all-later-blocks.md).
-- A listing gives the size of whatever is there, so a cut segment [could not be put back](a-cut-segment-could-not-be-put-back.md).
+- A listing cannot show what is absent. With the second of ten segments deleted, head 179 [came back as 10](bugs/a-missing-segment-cost-all-later-blocks.md).
+- A listing gives the size of whatever is there, so a cut segment [could not be put back](bugs/a-cut-segment-could-not-be-put-back.md).
 - One segment in cold storage failed the restore, even with `--accept-loss`, since only "missing" and "damaged" counted as losses.
 - With 330,000 names at 200 ms a page, which is seven months at the reference load, the listing passed its 60 s and no restore worked. Two seconds of throttling ended one too.
 
@@ -17,13 +20,13 @@ Only the last was built. The figures of the others are computed, for a year of 5
 | Option | A restore reads | Why not |
 | --- | --- | --- |
 | Keep the listing, page it, and bridge gaps | 560 pages of names, one after another | It grows with the chain, and a gap beside a fork cannot be bridged. It remains as the conversion of old archives, so it is measured below. |
-| One manifest, written anew | 60 MB | A late upload can replace it with an older one, as [once happened to the tail](a-late-upload-broke-the-tail.md). |
+| One manifest, written anew | 60 MB | A late upload can replace it with an older one, as [once happened to the tail](bugs/a-late-upload-broke-the-tail.md). |
 | A flat series of pages | 8,750 pages of 64 | It still grows with the chain, and so does each replica's copy of the restored tables. |
 | **Heads over a tree of pages** | One head of at most 252 entries | Chosen |
 
 ## The design
 
-[The manual](../docs/manifests.md) has the format. These are the reasons.
+[The manual](../docs/archive.md#the-archives-manifests) has the format. These are the reasons.
 
 - **A head is a new object each time.** The store cannot list backwards, and probing numbered heads would stop at a lost one. So the key's digits are folders, and four short listings find the newest.
 - **A page is named by the rows that it covers,** as a segment is. A restored history thus shares its parent's pages, and two leaders need no agreement.

@@ -1,5 +1,8 @@
 # What separate machines showed
 
+- **Topic:** Measurements
+- **Summary:** What only separate machines showed, such as both of a block's proofs at one site.
+
 All figures were measured on rented AMD EPYC VMs joined by software tunnels. [Scale](figures-of-releases-0-2-and-0-3.md#scale) has the current ones.
 
 ## A lost site cost a proof time

@@ -1,5 +1,8 @@
 # Marks were deleted at a logout, and nobody knew
 
+- **Topic:** Replication
+- **Summary:** A replica checks its mark four times a second, makes it again if it was deleted, and reports that.
+
 **Found by** a model that tested the replicas from outside.
 
 **How it showed.** systemd empties a user's part of `/dev/shm` at their last logout. A replica went on writing to its open file, so nothing failed until its next restart, which then counted as a reboot. With two replicas of five down, that halted the group.

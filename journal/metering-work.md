@@ -1,5 +1,8 @@
 # Metering work
 
+- **Topic:** The chain's rules
+- **Summary:** Count work in measured time, since gas does not measure it.
+
 **Problem.** Gas does not measure time. A payment runs at about 2,400 Mgas/s and a KZG check at 28, so a hundred transactions of 16.7 Mgas made every payment wait 170 s.
 Senders' gas budgets did not help, since each wallet stayed inside its own. [Deferral](deferring-heavy-work.md) needs a measure of time that is the same on every node.
 

@@ -1,6 +1,9 @@
 # Nodes follow a move of the archive by looking after they write
 
-**The problem.** A move was a procedure: copy, edit every config, restart every node, and copy again. [One that missed the rpc nodes](a-move-of-the-archive-missed-the-rpc-nodes.md) passed `status`, and 99 of 201 transactions then had no answer.
+- **Topic:** Operating
+- **Summary:** Both places are marked, and each call looks for a new mark after it acts.
+
+**The problem.** A move was a procedure: copy, edit every config, restart every node, and copy again. [One that missed the rpc nodes](bugs/a-move-of-the-archive-missed-the-rpc-nodes.md) passed `status`, and 99 of 201 transactions then had no answer.
 The place that was left held a valid older history, so a restore from it lost data and exited with 0.
 
 ## The options

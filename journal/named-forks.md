@@ -1,5 +1,8 @@
 # Keeping old protocol versions out of today's rules
 
+- **Topic:** The chain's rules
+- **Summary:** Version 1 runs apart, later changes are named flags, and seeded traffic pins old blocks.
+
 **Problem.** A model that reviewed release 0.3.0 counted about 60 checks for protocol version 1 in ten files, and about 30 for version 2. Version 1 has no hold list, tombstones or deferral,
 so each new rule had to be read against a protocol that shares almost nothing with it.
 

@@ -1,5 +1,8 @@
 # Naming a block's end in advance
 
+- **Topic:** Builders and provers
+- **Summary:** A builder names a block's end when it opens, by when it expects a free prover.
+
 This replaces "Seal only for a free prover" in [Whose turn it is](builder-turns.md).
 
 **Problem.** A block used to take its timestamp from its first transaction, and ran on until a prover was free. With provers short, a transaction could see a

@@ -1,5 +1,9 @@
 # `--replace` is optional, and a claim without it stops nobody
 
+- **Topic:** Operating
+- **Summary:** `--replace` is optional, and a claim without it stops nobody.
+- **Overturned by:** That the flag is optional: [woken-hosts-still-served](bugs/woken-hosts-still-served.md)
+
 ## The problem
 
 No command may stop a live chain unless it names it, since a chain that is silent in the archive may only have lost the archive. The model of [epochs](epochs.md) kept that promise by making every claim name what it replaces.

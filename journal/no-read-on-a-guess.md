@@ -1,11 +1,14 @@
 # No read is answered on a guess
 
+- **Topic:** Wallets and the public ports
+- **Summary:** Without Harrowgate, a read waits for what every other rpc node has shown. A failed poll gets HTTP 429, for ethers.
+
 **Problem.** A node whose check of Harrowgate's head failed gave its last block's answer with a stale mark, unless it knew that it was behind. Stock clients cannot see the mark, and a node needs seconds to learn that. A model that triaged the open bugs measured two results on release 0.5.0:
 
 - With one node hearing Harrowgate 2.5 s late, proofs of 0.3 s and the worst routing, viem called 13 of 16 refused withdrawals a success.
 - At the default timing, a node that had just been cut off gave viem a balance of 0 after a successful receipt, until 3.1 to 3.6 s after the cut.
 
-[Two](old-answers-from-a-cut-off-node.md) [fixes](a-stale-null-made-a-refusal-a-success.md) had each narrowed the guess. It stayed, because a node cannot tell its own cut from an outage, in which reads must go on.
+[Two](bugs/old-answers-from-a-cut-off-node.md) [fixes](bugs/a-stale-null-made-a-refusal-a-success.md) had each narrowed the guess. It stayed, because a node cannot tell its own cut from an outage, in which reads must go on.
 
 ## The decision
 
@@ -46,7 +49,7 @@ ethers polls outside any promise that its caller holds. A model that tried publi
 A model that checked a recorded load found that, after a forced recovery, a subscription replayed undone blocks under the new recovery number, in 5 of 5 runs with slow syncs. Reads asked whether the node was behind, and subscriptions whether it had been so for seconds.
 A subscription now starts through the same check as a read. One predicate, `may_be_undone`, stops pushes, verdicts on sends and the head beside a send. The same runs now give no undone block, also through a front.
 
-A subscription that is open goes on at a node that is only late. Its blocks are true, and [ending it at once](subscriptions-at-a-cut-off-node.md) would drop every subscriber in an overload.
+A subscription that is open goes on at a node that is only late. Its blocks are true, and [ending it at once](bugs/subscriptions-at-a-cut-off-node.md) would drop every subscriber in an overload.
 
 **A wrong test hid a third case.** A node with an alarm went on answering until that alarm was on its disk, if its next check passed. When that was closed, one test hung. Its scripted ledger had always named a false hash, so the node had always raised an alarm, and nobody had noticed.
 

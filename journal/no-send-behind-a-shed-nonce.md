@@ -1,5 +1,8 @@
 # No send is accepted behind a nonce that was just shed
 
+- **Topic:** Testing
+- **Summary:** While callers like it are being shed, a send behind a missing nonce is shed too.
+
 **Problem.** A model that stressed release 0.5.0 found that all 553 payments which took over 25 s, in three overloads, had been accepted behind a missing nonce, mostly a shed one. No other took over 22.8 s.
 The node already shed such a send, but only from a connection that it had just shed, or in a batch from that client. A wallet's lone send over another of a proxy's connections was accepted.
 

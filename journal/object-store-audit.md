@@ -1,5 +1,8 @@
 # What the object store's failures mean
 
+- **Topic:** Operating
+- **Summary:** An object is missing, damaged or unreadable, or the store is away; no failure is an empty folder.
+
 **The problem.** A model that tested the archive from outside found that one object in cold storage stopped the scrub in silence, that a listing of over 60 s made every restore fail, and that two seconds of throttling did too.
 All three came from one habit: the code knew "not found", and called everything else "the archive is away". So every use of `object_store` 0.14.3 was compared with that library's documentation and source.
 

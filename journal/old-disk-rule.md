@@ -1,5 +1,9 @@
 # The old-disk rule, as built on openraft
 
+- **Topic:** Replication
+- **Summary:** A restarted replica counts only after it has rejoined, which survives one bad disk.
+- **Overturned by:** [bad-disk-rule](bad-disk-rule.md)
+
 This rule survived one bad disk. [bad-disk-rule.md](bad-disk-rule.md) replaces it and its model, and keeps its way of making openraft obey.
 
 The starting rule: after every start a replica is recovering and its acknowledgements do not count; it rejoins on an

@@ -1,5 +1,8 @@
 # Old IDs live in immutable runs
 
+- **Topic:** Operating
+- **Summary:** Rows that only grow move to immutable runs, which are archived once, and which a replica uses before it has fetched them.
+
 ## The problem
 
 Harrowgate keeps some rows for good: the ID of each settled leg and undated command, each ended allocation, each header, and the index of its history. They all lay in the replica's store.
@@ -52,7 +55,25 @@ These are test builds at optimisation level 1. The two ran side by side on four 
 | Checking a new leg, in calls of 64, µs | 30.7, 15.9 | 27.2, 26.8 | 34.2, 17.3, 24.8 | 31.2, 40.5, 21.7 |
 
 So a restore gained 0.7 to 1 s for each million IDs, and now gains nothing that we can measure. We had expected the manual's 3 s, which was taken with a store that throttled. A wiped replica gains little at these sizes, since a gigabyte crosses loopback in two seconds.
-The noise hides any change in a leg's cost, and one of our runs was the slowest of all. These chains had only two or three runs. We have not run 300 million IDs, which would have ten, nor a replica whose memory is smaller than its files.
+The noise hides any change in a leg's cost, and one of our runs was the slowest of all. These chains had only two or three runs.
+
+### At 300 million IDs
+
+A release build later ran once at each size, on 32 idle cores with SeaweedFS. [The manual](../docs/replication.md#old-rows) has the table. Each old ID that the tool had planted was still refused, after the restore and at the wiped replica.
+
+| From 3 to 300 million IDs, and 2 to 10 runs | Ratio | Why it grows |
+| --- | --- | --- |
+| A wiped replica is ready | 1.06 | |
+| The next payment is final | 1.6 | `reopen` waits up to 3 s to hear of a lost object, and the fetch competes for the disk. |
+| A leg's check | 1.9 | About 2 µs for each run, which is one system call |
+| The same, with nothing cached | 2.6 | About 26 µs for each run |
+
+We did not cap a replica's memory. The tool instead drops the runs from the kernel's cache 20 times a second while it times legs, which is worse than any cap that the filters fit in. The restore ran with the cache.
+
+A lookup first asks for each run's block of filter with `RWF_NOWAIT`, which starts the read if it is not cached. So the disk gets them all at once, where each had waited for the one before. We did not time the earlier code.
+
+After a year there are about 20 runs, and the filters of the six largest would not fit in memory. At about 250 µs a leg, one thread would screen 4,000 legs a second, where that load has 3,000. So the next step is to screen a large call on several threads.
+Each replica fetched 240 MB a second, four objects at a time. A year's filters would take 14 minutes at that pace, which leaves no slack in the target of 15.
 
 ## What went wrong
 
@@ -63,8 +84,7 @@ The noise hides any change in a leg's cost, and one of our runs was the slowest 
 ## What is left
 
 - A restored ledger is slow with legs until it has its filters, and a replica reports itself ready meanwhile.
-- A read that waits holds the machine's lock, so one unreadable object stops the whole replica, and not only that leg.
-- A lookup reads one block for each run, which is about 20 after a year. Once the filters outgrow memory, each is a read of the disk. Nobody has measured that.
+- A read that waits holds the machine's lock, so a loss that [parity](bugs/parity-for-old-ids.md) cannot mend stops the whole replica, and not only that leg.
 - Runs that have been merged stay in the archive, and no command lists those that no snapshot needs.
 - Deposits' references and returns, and the list of segments, still grow in the store. So does a builder's copy of the fingerprints, which it fetches in the background.
 - The tool ages only the IDs. It cannot add blocks, since each must derive.

@@ -1,5 +1,8 @@
 # One admission layer
 
+- **Topic:** Wallets and the public ports
+- **Summary:** One layer shares every public port between its clients.
+
 **Problem.** The public ports had four mechanisms, each added for one flood: the ledger's shares and its turns, the rpc node's
 queue timeout and workers, and a count of unread replies. A second JSON-RPC path for batches of sends bypassed some of them. None knew one rpc client from
 another, and none acted before a body was read. On 0.1.0:

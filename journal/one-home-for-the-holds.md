@@ -1,5 +1,8 @@
 # One home for the holds
 
+- **Topic:** Legs and the hold list
+- **Summary:** The ledger's rules are a crate with named forks, and one module owns the hold list.
+
 **The problem.** Notices, deadlines and the fixes for lost orders all change the hold list, and a review of release 0.5.0 found that hard to do safely.
 
 - The ledger's rules were 9,500 lines inside the crate of its server. Nothing kept a clock or a socket out, and some rules were outside the machine, where the simulation does not run them.
@@ -15,7 +18,7 @@
 | Every branch asks for a [named fork](named-forks.md). | A reader sees which rule a branch belongs to, and `fork.rs` lists what each version changed. |
 | `Holds` owns the six fields, which are private to its module. | Time, a commit, a write, a builder's call and a loss each have one way in. Notices can replace `edit_wait` behind `write_or_queue`. A missed deadline is one more cause of loss, found in `pass_time_for_holds`. |
 | The machine opens no block during a review (version 6). | The simulation runs the rule, and catches its removal. The replica's own check remains only for older versions. |
-| Harrowgate tells the operator of each loss (version 6). | A checker can excuse just those blocks. The update comes at the mark and not at the cut, because [results are taken back then](lost-results-waited-for-a-verifier.md). |
+| Harrowgate tells the operator of each loss (version 6). | A checker can excuse just those blocks. The update comes at the mark and not at the cut, because [results are taken back then](bugs/lost-results-waited-for-a-verifier.md). |
 
 The rules that release cash or tell a party are still methods of `Ledger`, in that module. Giving `Holds` a context with the book, the feeds and the schedule would have been most of the ledger under another name.
 A review's passes stay outside the machine, since they need the ledger's secret key.

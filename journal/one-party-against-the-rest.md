@@ -1,5 +1,9 @@
 # One party against the rest
 
+- **Topic:** Wallets and the public ports
+- **Summary:** What one wallet or bank could take from the others for free.
+- **Overturned by:** Holds: [hold-list](hold-list.md). Gas budgets: [metering-work](metering-work.md). Replies and floods: [one-admission-layer](one-admission-layer.md), [refusals-as-debts](refusals-as-debts.md)
+
 **Problem.** The flood workloads showed that one wallet could not delay others with the floods that we had thought of.
 Reading the code for what a single wallet or bank gets *for free* found more. Each case below has a test that failed
 before its fix. The sizes are argued from the limits, not measured under load.

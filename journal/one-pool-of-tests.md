@@ -1,5 +1,8 @@
 # One pool of tests
 
+- **Topic:** Testing
+- **Summary:** CI runs every test and suite as one pool, each in its own namespaces.
+
 ## The problem
 
 CI took 1,612 s for release 0.3.0, and every change waited for it. Little of that was work. Cargo ran 40 test binaries in turn,

@@ -1,5 +1,8 @@
 # One record of who is heavy
 
+- **Topic:** Testing
+- **Summary:** Each client and connection has one record, with a score for each of four resources. The budgets stay apart.
+
 **Problem.** A model that read the code counted 25 budgets, and five places that each judged who was heavy: every budget's accounts, the lane, the door, the port's ranking, and the gate's record of a connection. Each had its own table, its own fading and its own way to forget.
 It proposed one score for each caller, four resources in place of the budgets, and one table of what each method costs.
 
@@ -26,3 +29,10 @@ These were argued, and not measured.
 - The turnstile could no longer be a budget. It keeps a place until its group is full, which at an idle node takes minutes, and that would have counted as use.
 
 The gate's simulations and the floods of `cluster::flooding` pass with no change to their limits.
+
+## A second look
+
+We looked again for pools to merge, and merged none. `streams`, `requests`, `calls`, `parameters`, `results` and `replies` are taken in that order, each while the one before is held, so no two of them can be one pool.
+`pages`, `replies` and `fronts_replies` could be, since none waits. That would remove two names and no code, and let a flood of replies close a monitor's connection.
+
+What the many budgets cost was a lock and an account in each, for every request. [A small request now takes neither](a-request-for-a-few-microseconds.md).

@@ -1,5 +1,8 @@
 # One round trip for a read
 
+- **Topic:** Replication
+- **Summary:** A replica at the reader's site asks the leader and the voters at once, and a fill shares one round with its forecast.
+
 **The problem.** At three sites 80 ms apart, a stock wallet took a median of 1.26 s to fill and send, of which the connection and the send explain 0.24 s. A fill must see all that any node has accepted or shown, so it needs a linearizable read of each group.
 
 | What a fill paid for | Round trips | Now |

@@ -1,6 +1,9 @@
 # One verdict for a send
 
-**Problem.** A send passed through five enums, and had two ways to the log. Each step had a timeout of its own, so a rejection [could take 11.8 s](a-rejection-outlasted-its-wallet.md).
+- **Topic:** Wallets and the public ports
+- **Summary:** A send has one verdict and one deadline, and no rejection is given unconfirmed.
+
+**Problem.** A send passed through five enums, and had two ways to the log. Each step had a timeout of its own, so a rejection [could take 11.8 s](bugs/a-rejection-outlasted-its-wallet.md).
 Rejections for a price or a limit skipped the search for an earlier copy. Once parameters can be amended, the resend of a final payment would have got `underpriced`, and its wallet would have paid again.
 
 **Design.** A send is a `Case` with one `Verdict`. `Admission::decide` takes a group through a fixed list of steps, each of which refines the verdicts that concern it.

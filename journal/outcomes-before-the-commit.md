@@ -1,5 +1,8 @@
 # Outcomes before the commit
 
+- **Topic:** Wallets and the public ports
+- **Summary:** A subscriber can get a block's lists while it waits for its commit, and then only its hash.
+
 **Problem.** On [many machines](a-nation-on-many-machines.md) at 175,000 transactions a second, a block committed 0.24 s over the floor, and its wallets heard of it 0.6 to 0.8 s later. That was the largest part of the wait, as it had been
 [on release 0.2.0](the-rate-on-thirty-machines.md). A block's `outcomes` message was 25 MB. The node had rendered its lists in advance, but copied, sent and parsed them only after the commit, at about 45 MB/s from end to end.
 

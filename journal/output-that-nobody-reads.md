@@ -1,5 +1,8 @@
 # A leader whose output nobody read stopped archiving
 
+- **Topic:** Operating
+- **Summary:** A node never waits for its output to be read. It drops the oldest lines, since the newest say why it stopped.
+
 **Found by** a model that tested the archive from outside.
 
 **How it showed.** A ledger leader's standard error was a pipe that had filled. It went on leading, `kestrel status` exited with 0, and a restore then lacked all 60 of a bank's acknowledged edits. A node of any role hung in this way, and ignored SIGTERM.

@@ -1,5 +1,8 @@
 # Overrides and simulations
 
+- **Topic:** Wallets and the public ports
+- **Summary:** Calls, estimates and simulations share one overlay, and Harrowgate is asked after each simulated call that makes legs.
+
 **Problem.** A model that tried Kestrel as a dapp developer found that `eth_simulateV1` and all overrides were refused. viem's `simulateCalls` needs both. We read geth's source for their meaning, and took the types from alloy.
 We did not run geth beside it.
 

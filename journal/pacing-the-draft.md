@@ -1,5 +1,9 @@
 # Pacing the draft
 
+- **Topic:** Legs and the hold list
+- **Summary:** Under load, delay execution so that denials arrive before their transactions.
+- **Overturned by:** [hold-list](hold-list.md)
+
 ## The problem
 
 At 50,000 a second, a builder's executing thread spent 15 µs on a transaction and a verifier's 6, on the same blocks

@@ -1,5 +1,8 @@
 # Packing the trie's leaves
 
+- **Topic:** Execution and state
+- **Summary:** Small leaves share a bucket, which is hashed whole.
+
 **Problem.** Each leaf had its own node, with a count and a hash: about 165 bytes with its share of the branches, for 43 bytes of key and value. Eighty verifiers could not fit 100 MiB each.
 Changing a leaf also fetched each sibling's hash and raised its count, and freeing the old version lowered them all again. On a VM where [a miss takes 36 to 444 ns](layers-and-speculation.md#the-roofline),
 reading, updating and freeing the trie took 16% of a builder's CPU before any hashing.

@@ -1,5 +1,8 @@
 # Past state
 
+- **Topic:** Execution and state
+- **Summary:** Run each finalized block again off the pipeline, and store the value that each write replaced.
+
 **Problem.** A model that tried Kestrel as a dapp developer found that a fork died after 128 blocks, which is 256 s. `cast run` failed at the same age, and Ponder stayed at 0% as soon as a handler read a contract.
 Every rpc node stored a forward diff of 99 to 110 bytes a transaction for this purpose, and only tests read it. Reading a state through forward diffs means starting from an old snapshot, and they say nothing of the moments inside a block.
 
@@ -57,7 +60,7 @@ For a refused transaction we weighed an error against a trace. Tools that show a
 
 ## Beside anvil
 
-See [the manual](../docs/past.md#what-it-costs) for the figures. Every method first took 6 ms, on the small chain as on the large one, where anvil took 0.1 to 2 ms on the small one. None of that was the store: a read waits for a check of Harrowgate's head, and checks were 5 ms apart.
+See [the manual](../docs/ethereum-methods.md#what-past-reads-cost) for the figures. Every method first took 6 ms, on the small chain as on the large one, where anvil took 0.1 to 2 ms on the small one. None of that was the store: a read waits for a check of Harrowgate's head, and checks were 5 ms apart.
 We did not skip the check for old blocks, since it is also what stops a node from serving an undone one. A node now saves up 1,000 unused checks, and that alone brought the medians to 1.1 to 2.1 ms. What is left of the gap on a small chain is the check's own round trip.
 
 anvil did not get through 1.1 million transactions in 480 s, by when it held 5.2 GiB. Kestrel took 153 s with all its roles on the same three cores.

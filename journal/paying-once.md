@@ -1,5 +1,8 @@
 # Paying once from a shared wallet
 
+- **Topic:** Wallets and the public ports
+- **Summary:** A payment keeps its nonce until every copy is finally refused.
+
 **Problem.** The advice of 0.1.0 was to sign everything again from `nextNonce` on `refusing`. That moves payments to other nonces while their first copies
 can still run. With a bad leg at nonce 0 and a payment at nonce 1 that a slow node delivers late, the payment runs at both. With two workers on one wallet it paid 28 of
 3,920 payees twice. The same advice was in the message of `earlier_transaction_refused`. `tests/payout` keeps the first case, to show that its check can fail.

@@ -1,15 +1,18 @@
 # New payout IDs need an underscore
 
+- **Topic:** Wallets and the public ports
+- **Summary:** A new payout ID needs an underscore, and nothing guesses what spreadsheets do.
+
 **The problem.** The payout example pays each ID once. A spreadsheet that opens and saves the file rewrites any ID that it takes for a value, and the rewritten row then pays again.
 `respelling.py` tried to recognise a rewritten ID, in 141 lines that knew months in 40 languages, currencies and rounding. It had five sets of holes in turn
-([the last](payout-ids-with-a-currency.md)), and a sixth was known: `IDR5` and `Rp5` may be one payment, while `INV5` and `CN5` are two. With that pair, `add` on 0.3.0 stores both.
+([the last](bugs/payout-ids-with-a-currency.md)), and a sixth was known: `IDR5` and `Rp5` may be one payment, while `INV5` and `CN5` are two. With that pair, `add` on 0.3.0 stores both.
 
 | Option | Verdict |
 | --- | --- |
 | Teach the guard more forms | Five rounds had not converged. What a spreadsheet writes depends on its language, version and cell format. |
 | Refuse a new ID whose payee and amount equal a stored payment's | It refuses every month's salary. |
 | Allow any ID that "looks like text", such as `run7-1` | That is the same guess again: `good-1` and `mai-27` have one shape, and the second is a date in French. |
-| Require an underscore in every ID | [Rejected earlier](payout-ids-with-a-point.md), since no existing file could be added again. |
+| Require an underscore in every ID | [Rejected earlier](bugs/payout-ids-with-a-point.md), since no existing file could be added again. |
 | **Require an underscore in every ID that is not yet stored** | Chosen. |
 
 **Why it is enough.** The old guard asked whether two IDs could be the same, which needs a model of every spreadsheet. The new rule needs one fact: a formatted value has no underscore.

@@ -1,5 +1,8 @@
 # One prover per block, or two
 
+- **Topic:** Builders and provers
+- **Summary:** Prove each block twice while provers are spare.
+
 **Problem.** A proof takes 15 s and blocks commit in order. If a prover dies near the end of the oldest proof, that block starts
 again and every block behind it waits, although their own proofs are done.
 

@@ -1,5 +1,8 @@
 # The rate when every node has its own machine
 
+- **Topic:** Measurements
+- **Summary:** With a machine for each node, one executing thread limits the rate.
+
 The aim was 100,000 tx/s with 4,000,000 wallets on 8-core machines. It was **missed**. All figures are measured unless marked.
 
 ## The limit is one thread

@@ -1,5 +1,8 @@
 # Reads that write nothing
 
+- **Topic:** The log and its followers
+- **Summary:** A linearizable read asks a vouching majority for its ballots, and writes nothing.
+
 Every linearizable read waited for a Raft entry. That was simple, and safe under [the bad-disk rule](bad-disk-rule.md) for free. Then reads of the head became common: each rpc node checks it
 for its clients up to 200 times a second, and every follower's watchdog asks both groups. Each check was an urgent entry, with a sync on five disks. It also closed the batch of routine
 commands early, and made every follower apply at once.

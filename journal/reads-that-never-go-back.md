@@ -1,5 +1,9 @@
 # Reads that never go back
 
+- **Topic:** Wallets and the public ports
+- **Summary:** A read waits for a shared check of Harrowgate's head, or is marked stale.
+- **Overturned by:** At a node that knows it is behind: [old-answers-from-a-cut-off-node](bugs/old-answers-from-a-cut-off-node.md). After a failed check: [no-read-on-a-guess](no-read-on-a-guess.md)
+
 **Problem.** A client that asked the rpc nodes in turn saw `finalized`, nonces, balances and receipts go back: by up to 15 blocks under
 faults, and by one just after a commit with none. Each node answered from its own head. A wallet that sees its receipt vanish may pay again.
 
@@ -23,7 +27,7 @@ only protection. After a failure the node goes on checking unasked, or the first
 
 **A wrong guess.** We took a check for a cheap exchange of heartbeats, and spaced checks by 1 ms. It is a Raft entry, synced on every
 replica. One client in a loop made 82 to 133 checks a second, and cost the leader 0.13 to 0.20 of a core on a loaded machine. A quiet machine would
-make several times as many, for anybody who can reach the port. The spacing is now 5 ms. [Latency](../docs/consistency.md#the-check-of-the-head) has the figures.
+make several times as many, for anybody who can reach the port. The spacing is now 5 ms. [Latency](../docs/ethereum-methods.md#the-check-of-the-head) has the figures.
 Two savings are not built: a read index in place of an entry, which would need its own argument under the bad-disk rule, and skipping the
 check for an answer that can never change, such as a receipt that was found.
 

@@ -1,5 +1,8 @@
 # An rpc node makes a lost part of its index again
 
+- **Topic:** Operating
+- **Summary:** An rpc node makes the same bytes again, and leaves its catalog alone.
+
 **Found by** a model that played outages on real processes.
 
 **How it showed.** An rpc node got a new disk, and took its catalog back from the archive. The archive then went back to an older copy. 120 blocks later, 47 of 265 receipts failed at that node, and `status` exited with 0.

@@ -1,5 +1,8 @@
 # Recipes for alloy, and no package
 
+- **Topic:** Wallets and the public ports
+- **Summary:** alloy gets four functions to copy, which are built outside the workspace.
+
 A model that ran alloy 2.10 against release 0.5.0 found no error in 3,440 payments through killed and frozen leaders, and four traps in its defaults.
 
 | Trap | Measured | Why no node can mend it |

@@ -1,9 +1,12 @@
 # Refusals are recorded when their block is sealed
 
+- **Topic:** Operating
+- **Summary:** An rpc node records each block's refusals when it seals it, on its disk and in the archive. The review follows those records' parents, and refuses a gap.
+
 ## The problem
 
 A refused transaction is still validly signed, and only its tombstone keeps it from running. A restore undoes the tombstone, and often the reason for the refusal too. Release 0.5.0 had each rpc node
-[search its stored blocks](refused-transactions-ran-after-a-restore.md) during the review. That had been patched three times, and two models still got a finally refused withdrawal paid, with no warning from `reopen`:
+[search its stored blocks](bugs/refused-transactions-ran-after-a-restore.md) during the review. That had been patched three times, and two models still got a finally refused withdrawal paid, with no warning from `reopen`:
 
 | Run | Why the search missed it |
 | --- | --- |

@@ -1,5 +1,9 @@
 # Recoveries that show
 
+- **Topic:** Replication
+- **Summary:** Banks see a forced recovery of the ledger as they see a restore.
+- **Overturned by:** Their numbers: [recovery-numbers-came-from-the-operators-clock](bugs/recovery-numbers-came-from-the-operators-clock.md)
+
 [A restore shows](restores-that-show.md) to every bank. A forced recovery of the ledger can lose the same things, and did not show. A test on real processes lost one allocation and one token's rotation, and
 forced the group on in each of the two ways. Both times the leaked token read its balance again. The docs said only to "have each bank reconcile".
 

@@ -1,5 +1,8 @@
 # Refusals as debts
 
+- **Topic:** Wallets and the public ports
+- **Summary:** A sender owes for its refused bytes, and backs off before the log stores more.
+
 **Problem.** A refusal is free, and the log stores the transaction before anybody knows its fate. On 0.1.0 one wallet wrote 191 GB a day to every log replica and rpc node.
 Yet honest senders are refused in bulk too: one bad leg at the head of a payroll refuses 20,000 payments, and a payout wallet with 1% of bad legs is refused all day.
 

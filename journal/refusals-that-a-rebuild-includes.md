@@ -1,5 +1,8 @@
 # A lost refusal ends when a block includes its transaction
 
+- **Topic:** Wallets and the public ports
+- **Summary:** Sealing a block takes back the lost refusals of the transactions that it includes.
+
 **Problem.** The 10,000 seeds were run again after metering, the new executor and background sealing. Only seed 2269 failed, with "included, yet refusing".
 The checker was right. A transaction at position 82 had waited for its nonce, and was refused at 116. Fifteen blocks were then lost, and the rebuild included it at 82.
 To avoid flapping, a lost refusal was taken back only when execution passed its old place, on the assumption that a transaction's fate is decided at the same place each time.

@@ -1,5 +1,9 @@
 # Rehearsing transactions
 
+- **Topic:** Execution and state
+- **Summary:** Other threads execute transactions speculatively for the one that executes the chain.
+- **Overturned by:** Its structure: [executor-interface](executor-interface.md). The state that it reads: [layers-and-speculation](layers-and-speculation.md)
+
 The aim was still 100,000 tx/s on 8-core machines. It was **missed**, and the change described here has been timed only on one
 machine: no others could be rented after the two runs that led to it. Figures are measured unless marked.
 

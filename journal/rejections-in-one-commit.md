@@ -1,5 +1,8 @@
 # Rejections in one commit
 
+- **Topic:** Wallets and the public ports
+- **Summary:** The fence pauses only while appends are being voided, and the leader earns its rounds.
+
 **Problem.** [The fence](a-fence-without-a-clock.md) made a rejection safe without a clock, but slower than in release 0.3.0: 40 ms where that took 11, and 150 ms in a stream of twelve a second, where it took 69.
 The time went to two commits, a pause of 20 ms between them, and rounds that started 200 ms apart. None of the three is needed for safety.
 

@@ -1,5 +1,9 @@
 # When a resend must not get its hash
 
+- **Topic:** Wallets and the public ports
+- **Summary:** A quick repeat of a send gets `already known`, not its hash.
+- **Overturned by:** How a node knows: [repeats-named-by-the-log](repeats-named-by-the-log.md). [equal-payments](equal-payments.md)
+
 **Problem.** ethers keeps a nonce for 250 ms. Ten equal payments in a row, each awaited, are then only a few different transactions, and each
 repeat looked like a resend and got its hash. On 0.1.0 with ethers 6, one run had 9 successes and 4 payments at one node, and 10 successes and
 3 payments when the sends alternated between two. A node cannot tell such a repeat from a careful wallet's resend: the bytes are the same.

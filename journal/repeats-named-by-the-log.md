@@ -1,5 +1,8 @@
 # Letting the log name the repeats
 
+- **Topic:** Wallets and the public ports
+- **Summary:** The log remembers a few seconds of fingerprints, so a send waits for no feed.
+
 **Problem.** To tell [a repeat](repeated-sends.md), a node appended and then waited until its own feed had brought the log up to its copy. If the feed
 stalled, it gave up and returned the hash, so two equal payments could both look made. Every send also paid for the wait, and a node had to guess whether an
 earlier copy came from its own retried call. That guess had been wrong three times.

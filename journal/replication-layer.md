@@ -1,5 +1,9 @@
 # One replication layer: tables, checkpoints and timing
 
+- **Topic:** Replication
+- **Summary:** Both groups share one replication layer, with their state in checkpointed tables.
+- **Overturned by:** Copies: [copying-a-replica](copying-a-replica.md). Elections: [slow-leaders](slow-leaders.md)
+
 The log needs tens of gigabytes of history and 20 MB/s. The ledger needs live state in memory and quick edits. Both need
 snapshots, restarts and backups, which should be written once.
 

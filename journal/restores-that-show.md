@@ -1,5 +1,8 @@
 # Restores that show
 
+- **Topic:** Replication
+- **Summary:** A restore raises a generation, never reuses a number, and stays closed for review.
+
 **The problem.** After a restore, a rotated token worked again, a freeze was gone, and a statement's number named another payment. A bank that
 resumed with `after` skipped rows without any error. A backup that ran out of space left a whole ledger file, which restored; so did a
 ledger and a log from different days.

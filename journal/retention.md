@@ -1,5 +1,8 @@
 # When a segment may be dropped
 
+- **Topic:** The log and its followers
+- **Summary:** A segment is dropped only when the archive is known to hold it.
+
 Dropping is the one step of the log that cannot be undone, so each condition answers a way to lose the only copy, or to make payments wait for the archive.
 
 | What could go wrong | What prevents it |

@@ -1,5 +1,8 @@
 # Returns, refills and refused draws
 
+- **Topic:** Legs and the hold list
+- **Summary:** A return is a linked deposit, a refill is the repayment put back, and refused draws are counted at the commit.
+
 **The problem.** A model that tried 0.3.0 as a bank returned one payment twice, and the payer's bank saw neither return. No bank heard of a refused draw. A watcher that topped an allocation up from its updates first acted after 16.5 s, and 5 of 30 draws were refused; once the allocation was empty, its drawers needed a new ID.
 
 The options were compared by argument, and only those in bold were built.

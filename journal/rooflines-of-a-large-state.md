@@ -1,5 +1,8 @@
 # Rooflines of a large state
 
+- **Topic:** Execution and state
+- **Summary:** What a start with 100 million wallets must cost.
+
 Release 0.3.0 holds 100 million wallets in 11.8 GiB and executes on them, but it starts slowly. A model that prototyped designs for scale measured 29 s to read the state from disk on six cores,
 and estimated over 144 s from a peer. The targets on 32 cores are 10 s and 60 s. These limits were worked out before any change.
 

@@ -1,5 +1,8 @@
 # Rooflines of the executing nodes
 
+- **Topic:** Execution and state
+- **Summary:** What a builder, a verifier and an rpc node must cost, and where their time went.
+
 **Problem.** At 20,000 transactions a second the 17 nodes of a small cluster spend 405 µs of CPU on each, and the seven that execute spend 240 of that. The aim is 180 for all.
 This entry says what each role must cost, and where its time went before the changes that it links to.
 

@@ -1,5 +1,8 @@
 # Rotating the service keys
 
+- **Topic:** Operating
+- **Summary:** A rotated key is derived from the key of genesis and a replicated salt, and only a replica can name it.
+
 ## The problem
 
 The ledger's key signs the feed that relays pass on, and the prover's key signs proofs. Both were fixed in genesis, so a stolen `keys.json` was good for the chain's whole life.

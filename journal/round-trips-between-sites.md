@@ -1,5 +1,8 @@
 # Round trips between sites
 
+- **Topic:** Builders and provers
+- **Summary:** A payment pays for three commits and one round of confirmations, since the leaders gather at one site. Confirming before the proof was quicker, but weakened a promise.
+
 ## The problem
 
 At three sites 80 ms apart, the worst window was [1.3 s over the floor](sites-in-the-bench.md), and 1.2 to 2.8 s when a site was lost. A stock wallet took a median of 1.3 s just to prepare and send in release 0.3.0.
@@ -108,7 +111,7 @@ The first guess was a feed from a far replica. A follower with raised patience c
 The cause was the ring. Only the builder beside the leaders finds a distant lead slow, and that moved it up one place. If the third site's builder was ahead of it, nothing happened. The logs had hidden this, since the near builder seals first whoever leads.
 A standby now also passes those that leave a slow lead in place, one in each block interval. No slow run was seen in the four that followed, and the simulation has the case.
 
-[The manual](../docs/sites.md#what-it-costs) has the figures at `53a8738f`. At the reference load a block is sealed 177 ms after its cut, and final 185 ms after its proof. With the timers, the roofline is 168 for each. At 20,000 a second they are 189 and 194.
+[The manual](../docs/deployment.md#what-distance-costs) has the figures at `53a8738f`. At the reference load a block is sealed 177 ms after its cut, and final 185 ms after its proof. With the timers, the roofline is 168 for each. At 20,000 a second they are 189 and 194.
 
 Two runs still miss 0.5 s.
 

@@ -1,5 +1,9 @@
 # Rows with random keys
 
+- **Topic:** Replication
+- **Summary:** Rows with random keys gather in a buffer before they are sorted into a table.
+- **Overturned by:** For the log: [log-without-an-index](log-without-an-index.md)
+
 **Problem.** Of 645 µs of CPU a transaction at 50,000 a second, the five ledger replicas spent 79 and the five log replicas 68. A
 ledger's restart went from 3.4 to 7.9 s over a long history. The aim was to halve both costs. **The log's fell by two fifths and the ledger's by a quarter.**
 

@@ -1,5 +1,8 @@
 # Where an rpc node's time goes
 
+- **Topic:** Wallets and the public ports
+- **Summary:** Where an rpc node's time goes, and which savings were kept.
+
 ## The first profile
 
 **One run, on a starved machine.** `kestrel bench` offered 25,000 transactions a second for 42 s to two rpc nodes, with

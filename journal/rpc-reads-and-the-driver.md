@@ -1,5 +1,9 @@
 # Serving reads without holding up the chain
 
+- **Topic:** Wallets and the public ports
+- **Summary:** Reads are served without holding up the thread that executes.
+- **Overturned by:** Hashes in a gap of the history: [first-outcomes](first-outcomes.md)
+
 **Problem.** One thread executes the log in an rpc node. Status polls, the door's checks and `pending` calls all need what
 it knows, and the push that says "finalized" waits on it. The reasons below are argued; `rpc-cost.md` has the measurements.
 

@@ -1,5 +1,9 @@
 # The lead builder seals first
 
+- **Topic:** Builders and provers
+- **Summary:** Other nodes let the lead builder seal a large block first.
+- **Overturned by:** [layers-and-speculation](layers-and-speculation.md)
+
 **Problem.** With the hold list, 50,000 transactions a second on one 32-core machine waited 0.2 s longer than under release 0.1.0: the worst window's p99
 was 17.67, 17.59 and 17.63 s, against 17.45 and 17.37 s (and 19.00 s in a run on a contended host). The builders' and rpc nodes' CPU time had not changed.
 

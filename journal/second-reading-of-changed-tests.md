@@ -1,5 +1,8 @@
 # A second reading of the changed tests, and of the arguments that a promise cannot be kept
 
+- **Topic:** Testing
+- **Summary:** What a second reader found in the tests that changed after 0.3.0, and in five arguments that a promise cannot be kept.
+
 **By** a model that wrote none of the changes.
 
 It read the diff of every test, harness and mock from release 0.3.0 to commit `0031df07`. It also compared the tests' names, and the bodies of those that had moved. Of about 1,490 names, 22 are gone.
@@ -47,7 +50,7 @@ Except where a test is named, the counter-examples come from reading the code.
 | [Equal payments](equal-payments.md) | Confirmed. A wallet that ignores errors sends what a retry loop sends. | It holds and is tested for *sends* from one address. If the first payment is resent five times after it is final, the second payment gets the hash. |
 | [The head beside a send](the-head-beside-a-send.md) | Confirmed. The read can go to a dead node, and the send to a live one. | It holds and is tested. It promises an answer, and not the true head: the node's own test gets block 0 while a peer has block 1. |
 | [Estimates](forecasting-for-estimates.md) | Confirmed, by the transaction that arrives after the estimate. The search of 2^n cases shows only that a node cannot be exact, since it could refuse every estimate in an outage. | It holds if nothing is accepted meanwhile, as the manual says. Both scenarios are tested. |
-| [Decay](status-passed-over-a-damaged-segment.md), and [its bound](a-second-store.md) | Confirmed. A byte that nothing reads changes no answer. | It was refuted, and has been mended. A new leader forgot a lost segment but kept the young age of the pass that had found it. With no record of a pass, unread segments were "0 s old". It now holds from the end of the first pass. |
+| [Decay](bugs/status-passed-over-a-damaged-segment.md), and [its bound](a-second-store.md) | Confirmed. A byte that nothing reads changes no answer. | It was refuted, and has been mended. A new leader forgot a lost segment but kept the young age of the pass that had found it. With no record of a pass, unread segments were "0 s old". It now holds from the end of the first pass. |
 | [The time after a reboot](a-second-opinion-on-the-time.md) | Confirmed, if there is no outside clock. | It holds for each reboot, but the manual's "never over 10 s ahead" was refuted. A short step asks no source, so two quick reboots give 18 s. `each_reboot_adds_at_most_ten_seconds_to_the_lead_of_the_time` shows that, and the manual is corrected. |
 
 ## Could the two breaks have been avoided?
@@ -115,3 +118,24 @@ For unit tests inside source files, it read only the assertions that were remove
 | A restore can be repeated and timed on another build; the listings of every wallet are checked | As strict, and stricter. |
 
 The first two were then tightened, and read again. The search gives a history up only once the restore's epoch is reserved, and the hostile builder posts in every tick.
+
+## The reading before release 0.6.0
+
+A model that wrote none of these changes read their diffs, and ran only the two tests for which that is said.
+
+| Change | Verdict |
+| --- | --- |
+| `a_long_notification_reaches_a_front_once…` has 24 subscribers on a wider link, in place of one on a narrow link | It was weaker, since up to 11 more copies fitted in its time. It now counts the bytes that the node sends for each subscriber, which were under 1,000 against 1,280,000 for a copy. |
+| `a_forged_record_does_not_reopen_a_finalized_hash` runs under version 5 | Weaker, and follows a change of design. Run under version 6 it fails, since the node pushes `accepted` for the finalized hash. Only a log's leader that lies can append such a record there. |
+| The twelve tests of orders that lapse became five, and other tests empty the other folders before a forced start | They follow a change of design. A write after the order, two rival orders, a start that is killed at each sync, and the order's age are still tested. |
+| The tests of lost objects of old IDs remove the parity too | As strict, and a new test loses each object alone. |
+| `only_harrowgates_own_word_spares_a_block_its_deadline`; the refusal of `reopen` for a participant with no verifier; `private = false`; a listing's timestamps | Stricter. |
+| `pay` says `allocation_missing` where it threw; the guide's programs say `paid`; the schemas' legacy send names a plain chain | As strict. The balances are still checked, and that send is still of type 0. |
+| The test of recent IDs fills four times as many batches | As strict. It still passes one set of 114,000, and then two. |
+| The gate's tests report half of the distance | As strict, since each earlier case with a distance demands that nothing is shed. |
+| The executors' comparisons draw other sizes of layers; the trie's oracle moved | As strict. A layer of one entry is now drawn in only one of the two. |
+| The proxy's test pauses the nodes only once every payment has been sent | As strict. Its author found that over HTTP/2 the held calls end at the proxy's timeout, as they did before, so there it shows less than its name says. |
+| The gate's tests run each distance with one trip and with two, and one pins the allowance | Stricter. |
+| The test of the beat keeps its pause; the archive's test damages a segment beside the load; a lease's test stores the claim before the grant | As strict. |
+| The flood of every method repeats a request after HTTP 408 | A little weaker, since the repeat may meet less pressure. The bound on memory is the same, and any other reply that is not JSON fails. |
+| The generator resends after 3 s and avoids nodes that are not ready; the workload of deadlines has 3 participants, not 40 | Lighter workloads, so their figures do not compare with earlier ones. |

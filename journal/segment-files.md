@@ -1,5 +1,9 @@
 # Segment files for the log
 
+- **Topic:** The log and its followers
+- **Summary:** Records lie in compressed batches, in segment files that are written when entries apply.
+- **Overturned by:** The second write: [written-once](written-once.md)
+
 The log kept its records in a table of the general store, uncompressed and for ever. Three things were wrong with that. Nothing could be
 dropped, since a blob file has no meaning outside the store that wrote it. Every byte went through the Raft log, the store's journal and a blob
 file. And the leader decoded, stamped and encoded every transaction. A prototype in which segment files were the Raft log, and batches

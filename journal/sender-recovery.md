@@ -1,5 +1,8 @@
 # Recovering senders at the door
 
+- **Topic:** Execution and state
+- **Summary:** An rpc node recovers eight senders at once, and falls back to the library.
+
 **Problem.** Recovery was 40 of the 190 µs that two rpc nodes spent on a transaction (`perf`, 15,000 a second), and the largest
 single cost. A verifier can check many signatures as one sum, because the log tells it the keys. The door has to find them.
 

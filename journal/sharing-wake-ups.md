@@ -1,5 +1,8 @@
 # Sharing wake-ups
 
+- **Topic:** Replication
+- **Summary:** Periodic work keeps to common ticks, and an entry wakes fewer threads. What each change gains, and what did not pay.
+
 **Problem.** With [leaner calls](frames-in-place-of-grpc.md), the ten replicas still switched threads over 30,000 times a second at the reference load. On the virtual machines that we have, a switch costs about 40 µs before the thread has done anything, and about 90 with its cold work.
 Acceptance also had to come back within 25 ms.
 

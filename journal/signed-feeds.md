@@ -1,5 +1,8 @@
 # Nothing from a relay is taken on trust
 
+- **Topic:** The log and its followers
+- **Summary:** A follower takes nothing from a relay that its source did not sign.
+
 In a large cluster most followers read from relays, which are rpc nodes and may be broken into. Protocol version 2 began with a signature
 on the ledger's feed only. The guess was that the log needed none, since each committed manifest has a hash of the log's records.
 

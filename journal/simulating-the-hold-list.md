@@ -1,5 +1,8 @@
 # What the simulation found in the hold list
 
+- **Topic:** Testing
+- **Summary:** The simulation plays contract-made legs, liars and forgers.
+
 **Problem.** The [earlier simulation](simulation.md) passed 10,000 seeds of a design that could halt for good, because its wallets only called the gateway directly.
 It also appended with a command that production never used, and moved its banks' clocks along with Harrowgate's, which hid every effect of a wrong clock.
 The hold list's own model had left out queued transactions, full and empty blocks, kept ends and skew.

@@ -1,5 +1,9 @@
 # What the simulation covers, and what it missed
 
+- **Topic:** Testing
+- **Summary:** One seeded simulation drives the real state machines.
+- **Overturned by:** Its wallets and checks: [simulating-the-hold-list](simulating-the-hold-list.md)
+
 The simulation drives the real log, ledger, builder, prover, verifier and chain. Each Raft group is one
 linearizable machine that can be away, reload from its tables or have its clock jump. openraft brings
 its own timers and tasks, so including it would have cost exact replay; replication has an exhaustive

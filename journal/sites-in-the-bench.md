@@ -1,5 +1,8 @@
 # Sites in the bench, and what a lost one costs
 
+- **Topic:** Testing
+- **Summary:** The bench plays sites and their faults, and measures what a lost one costs.
+
 ## The problem
 
 A workload could make one process's link slow, but not say where nodes are. So the cost of distance, and of losing a region, was known only from outside scripts that rewrote a devnet's topology. They ran at 300 transactions a second, with 3 participants.

@@ -1,5 +1,8 @@
 # The slowest commands
 
+- **Topic:** Operating
+- **Summary:** Which commands are slowest, and why the audit keeps its own check of signatures.
+
 Timing every Harrowgate method and every command at two sizes (`scripts/time_commands.py`) found nothing that grows faster than its data. The slowest were
 `audit`, and `bank updates` and `bank statement` from the first update.
 

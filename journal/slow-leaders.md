@@ -1,5 +1,8 @@
 # Replacing a leader that is slow
 
+- **Topic:** Replication
+- **Summary:** Replicas compare each other, and a majority deserts a slow leader.
+
 **Problem.** A dead leader cost half a second, and a slow one cost as long as it stayed slow. With a round trip of 230 to 380 ms on the leader alone, no write succeeded and no
 election followed. With the leader's syncs hung, a backup stopped the group while heartbeats went on. With every sync at 500 ms, the first write after the leader's death took 14 s and 36 s in two tries,
 and with syncs of 1.2 s there was no leader in 90 s.

@@ -1,5 +1,8 @@
 # Proofs that outlast the hold time
 
+- **Topic:** Legs and the hold list
+- **Summary:** Each lapse of the holds doubles the hold time, until a block commits on time.
+
 ## The problem
 
 A bank's edit waits for the legs in flight that it would break, for 60 s at most. Harrowgate then empties the hold list, which discards every block in flight with its proof.

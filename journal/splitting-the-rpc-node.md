@@ -1,5 +1,8 @@
 # Splitting the rpc node by job
 
+- **Topic:** Wallets and the public ports
+- **Summary:** The node is split by job, and the half that faces wallets asks the chain only through one batched backend.
+
 **Problem.** A model that reviewed the design found that small files hid one large type. `Shared` had 21 fields, and 41 of the crate's 85 files named it, so nothing showed which code depended on what.
 `Locator` did log barriers, pending reads and statuses. Every planned change met in those two.
 

@@ -1,5 +1,8 @@
 # The contracts that Ethereum's tools expect
 
+- **Topic:** The chain's rules
+- **Summary:** The rules install the contracts that Ethereum's tools expect, from their published bytecode.
+
 **Problem.** A model that tried release 0.3.0 as a dapp developer could make no salted deployment. forge said `missing CREATE2 deployer`, Ignition said `CreateX not deployed`,
 viem's `multicall` found no code, and there was no ERC-4337 entry point. Elsewhere anybody can deploy most of these with a published transaction that is signed for no chain. Kestrel rejects those as `unprotected`.
 

@@ -1,5 +1,8 @@
 # Starting with a large state
 
+- **Topic:** Execution and state
+- **Summary:** Each range of keys has its own thread and its own peer, and the tries are spliced.
+
 **The problem.** With 100 million wallets, release 0.3.0 took 29 s to read its state on six cores, and would take over 144 s to get it from a peer. The targets on 32 cores are 10 s and 60 s.
 [The rooflines](rooflines-of-a-large-state.md) list what stood in the way.
 

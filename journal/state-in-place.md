@@ -1,5 +1,8 @@
 # The state is updated in place
 
+- **Topic:** Execution and state
+- **Summary:** Versions of the state share one copy, in shards, and older ones read through undo lists.
+
 ## The problem
 
 Every version of the state was [a copy-on-write trie](state-trie.md). A model that profiled the followers of release 0.5.0, with 100 million wallets, found:
@@ -95,8 +98,8 @@ We have not explained that, and did not profile the pipeline. A write costs 3.8 
 
 ## How it is checked
 
-Release 0.5.0's trie is the tests' oracle, in `crates/state/tests/oracle`. Seeded histories with rewinds, drafts, deletions and chosen keys must give its roots, its proofs and the very bytes of its deltas, and each must read the other's images.
+Release 0.5.0's trie is the tests' oracle, in `crates/reference-state`. Seeded histories with rewinds, drafts, deletions and chosen keys must give its roots, its proofs and the very bytes of its deltas, and each must read the other's images.
 Unit tests shrink pages and shards, so that keys which share up to 63 nibbles reach every case, and compare with alloy-trie. One has rival writers and readers on five threads.
 We planted five faults. Four failed a test at once. The fifth, in empty spans, passed the test that was meant for it, and now has one that fails.
 
-A reference participant runs this trie, as it ran the old one. Keeping the old trie for it would guard against a wrong root, for 1,300 more lines in the product and the old memory.
+A reference participant at first ran this trie too, and so could not have noticed a wrong root. It [now runs the old one](waves.md#the-reference-runs-none-of-it).

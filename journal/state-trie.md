@@ -1,5 +1,9 @@
 # The state trie
 
+- **Topic:** Execution and state
+- **Summary:** State is a copy-on-write trie, whose versions share nodes.
+- **Overturned by:** Overturned by [state-in-place](state-in-place.md)
+
 **Problem.** Every follower keeps a dozen or more uncommitted states, rewinds to any of them, and needs an
 Ethereum state root and proofs for each. The largest target is 4,000,000 accounts plus 4,000,000 slots of one
 token, with 150,000 leaves changed a block and seven such processes in 64 GiB.

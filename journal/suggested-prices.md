@@ -1,5 +1,8 @@
 # Suggested prices
 
+- **Topic:** Wallets and the public ports
+- **Summary:** Suggested prices change with time, so a payment that is signed again has a new hash.
+
 **Problem.** A refused hash can never run, and signatures are deterministic, so a payment that is signed again needs another price. The suggestion
 was the minimum plus (head + tip of the chain) mod 64. It failed in three ways:
 

@@ -1,5 +1,8 @@
 # Sums that share a division
 
+- **Topic:** Execution and state
+- **Summary:** Signatures are summed in affine buckets on the lanes, and polls use that sum.
+
 **Problem.** Without AVX-512, signatures were the largest item in [the profile of one machine](the-highest-rate-of-one-machine.md): about 80 of 365 µs a transaction, by estimate. Three verifiers each check every one, and the
 rpc nodes recover each sender once at the door and about half of them again for status polls.
 

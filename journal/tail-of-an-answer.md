@@ -1,5 +1,8 @@
 # The tail of an accept and of an edit
 
+- **Topic:** Replication
+- **Summary:** The tail of an answer came from threads waking together, not from the disk.
+
 **Problem.** At the reference load the p99 until a transaction is accepted, or an edit answered, was 20 to 23 ms against a target
 of 25, although the mean was 7 ms.
 

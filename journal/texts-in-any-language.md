@@ -1,5 +1,8 @@
 # A payment's texts in any language
 
+- **Topic:** Legs and the hold list
+- **Summary:** The gateway checks for exact UTF-8, and keeps its old code as a base.
+
 **The problem.** A model that tried 0.3.0 could not pay `Jürgen Müller`: the gateway reverted on anything but printable ASCII.
 
 That check is not only for looks. Every node decodes a leg's texts from the gateway's event and hashes them again. If decoding replaced a bad byte, the legs would not fold to the gateway's hash, and the block could never commit.

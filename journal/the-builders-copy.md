@@ -1,5 +1,8 @@
 # The builder's copy of Harrowgate's book
 
+- **Topic:** Legs and the hold list
+- **Summary:** A builder predicts Harrowgate's answers from its own copy of the book.
+
 **Problem.** Under [the hold list](hold-list.md), Harrowgate stops at a builder's first wrong prediction. So each mistake costs a round trip,
 and any mistake that a wallet can make the builder repeat is a way to slow the chain. The copy need not be right for safety. It has to be
 wrong only rarely, in ways that nobody can repeat for free.

@@ -1,10 +1,13 @@
 # The client keeps the bytes and the cursor
 
-**Problem.** Three bugs [stayed open](lost-replies-that-no-node-can-mend.md) because no node can mend them: a retry looks like a second payment, and a repeated poll like the next one.
+- **Topic:** Wallets and the public ports
+- **Summary:** Ship transports for viem, ethers and web3.py, since only a client can tell a retry from a second payment or the next poll.
+
+**Problem.** Three bugs [stayed open](bugs/lost-replies-that-no-node-can-mend.md) because no node can mend them: a retry looks like a second payment, and a repeated poll like the next one.
 Models that tested stock clients then found two more. One -32002 for a receipt ends a Node.js process that waits with ethers. And the guide told users of web3.py to copy the examples' `send`,
 which reported two payments for one in 9 of 50 pairs of threads, since it took every `already known` for success.
 
-**Decision.** Ship [a transport](../docs/client-packages.md) for each of the three libraries, and move the guide and the examples onto them.
+**Decision.** Ship [a transport](../docs/wallet-guide.md#client-packages) for each of the three libraries, and move the guide and the examples onto them.
 
 These runs are of release 0.5.0's nodes, with viem 2.58.14 and ethers 6.17.0, once each:
 

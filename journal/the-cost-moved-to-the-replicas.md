@@ -1,5 +1,8 @@
 # The cost moved to the replicas
 
+- **Topic:** Execution and state
+- **Summary:** Followers take up to a quarter less CPU than in release 0.5.0, and the ledger and the log about a third more.
+
 **Question.** The state in place and the learnt paths each made a follower cheaper in its own benchmark. Notices and the log's check of signatures each had a price. What does the whole chain gain?
 
 Release 0.5.0 and `d59e28cf` alternated, three times each, on one otherwise idle 32-core AMD EPYC with AVX-512. Each ran its own generator, with the reference mix and a new seed for each pair.

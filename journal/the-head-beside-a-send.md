@@ -1,6 +1,9 @@
 # Answering the read of the head that comes with a send
 
-**Problem.** ethers calls `eth_blockNumber` beside every send. A node that is cut off failed the read and took the send, so [ethers threw for a payment that was made](ethers-threw-for-a-payment-that-was-made.md).
+- **Topic:** Wallets and the public ports
+- **Summary:** A node that is behind holds a failing read of the head, and answers it beside a send.
+
+**Problem.** ethers calls `eth_blockNumber` beside every send. A node that is cut off failed the read and took the send, so [ethers threw for a payment that was made](bugs/ethers-threw-for-a-payment-that-was-made.md).
 Release 0.3.0 mended only the case in which both calls are in one batch.
 
 `tests/clients/cut-off.test.ts` sends through ethers to such a node in six ways: in batches, with batching off and over a WebSocket, each with and without a poll of the head 100 ms before.

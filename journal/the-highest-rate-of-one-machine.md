@@ -1,5 +1,8 @@
 # The highest rate of one machine
 
+- **Topic:** Measurements
+- **Summary:** One machine's rate and CPU beside 0.3.0's, and the profile behind each miss.
+
 **Problem.** The aim is twice release 0.3.0 on one 32-core machine, with 3 confirmers and 4,000,000 wallets, within 1 s of the floor. Nobody had measured that since [the cheap gains](rooflines-of-the-executing-nodes.md).
 
 **Method.** `scripts/highest_rate.py` plays steps of the reference mix beside 12,000 edits a second, with an archive, and reads every thread's CPU. The machines were idle 32-core AMD EPYC (Zen 3) VMs, with AVX2 and no AVX-512.

@@ -1,5 +1,9 @@
 # Rebuilding the ledger from the archive
 
+- **Topic:** The log and its followers
+- **Summary:** A snapshot and the Raft entries after it rebuild the ledger, and an audit goes on from the last.
+- **Overturned by:** Its slots, and the choice of a history: [a-drill-took-over-the-archive](bugs/a-drill-took-over-the-archive.md)
+
 **Problem.** With every disk lost, the chain could only go back to the last backup. The log's segments are its state, but the ledger's are only its history: balances,
 open allocations and the index of IDs are not in them.
 

@@ -1,5 +1,9 @@
 # Rebuilding the log from the archive alone
 
+- **Topic:** The log and its followers
+- **Summary:** The open segment goes to the archive every 2 s, and segments' names form a chain.
+- **Overturned by:** Its names: [a-late-upload-broke-the-tail](bugs/a-late-upload-broke-the-tail.md). Linking by listed names: [manifests](manifests.md)
+
 A segment reached the archive only when it was sealed, which takes up to ten minutes. And the hashes that say which objects are the log were only on the replicas' disks. So losing
 every disk meant going back to a backup. All verdicts here are argued.
 

@@ -1,7 +1,10 @@
 # The log's leader checks signatures
 
+- **Topic:** The log and its followers
+- **Summary:** The leader checks every signature before it appends, so no block is lost for a forged record.
+
 **The problem.** The log took an rpc node's word for each sender, and so did builders. Only verifiers checked. A forged record therefore ran in the builders' blocks, and a verifier's objection then cut the hold list there.
-No verifier executes past such a record, so none could vouch for the order of what came after it, and [that order was lost](a-rebuilt-block-reordered-senders.md). One faulty rpc node could reorder honest wallets at will. Release 0.5.0 listed this as a known issue.
+No verifier executes past such a record, so none could vouch for the order of what came after it, and [that order was lost](bugs/a-rebuilt-block-reordered-senders.md). One faulty rpc node could reorder honest wallets at will. Release 0.5.0 listed this as a known issue.
 
 **Options.**
 

@@ -1,5 +1,8 @@
 # The rate on thirty machines
 
+- **Topic:** Measurements
+- **Summary:** Parts that each carry 400,000 a second make a cluster that carries about 200,000, and why.
+
 **Problem.** Each part had been made to carry 400,000 transactions a second by itself: the log 820,000, one `Chain` 390,000, and the ledger a commit of 64,000 legs. We expected the
 cluster to follow. It does not, and this entry records how far it gets and where the time goes, so that the next step starts from the cluster and not from a part.
 

@@ -1,5 +1,8 @@
 # What a send costs, and what it could
 
+- **Topic:** Wallets and the public ports
+- **Summary:** The roofline of a send and of the generator, cheaper recovery, and several generators.
+
 **Problem.** One 32-core machine at 150,000 transactions a second has about 200 µs of CPU for each, over all processes and the generator. The reference mix also asks for 1.7 statuses for each.
 
 ## The roofline

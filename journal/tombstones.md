@@ -1,5 +1,8 @@
 # Tombstones
 
+- **Topic:** The chain's rules
+- **Summary:** A refusal leaves a tombstone until its nonce is spent, so that no copy can run.
+
 **Problem.** A wallet that is told `refused` pays again by another transaction, so the refused one must never run. In version 1 only the log's [index of hashes](log-hash-index.md)
 ensured that. The index grew for ever, made the log parse every record, and could not outlive pruning. So the rule had to move into execution.
 

@@ -1,5 +1,8 @@
 # Wallets turned away under faults
 
+- **Topic:** Wallets and the public ports
+- **Summary:** Why wallets were turned away or refused after faults, and which of that was right.
+
 Earlier runs had 3.8% `busy` with rival builders, 2.2% `busy` and 2.9% other refusals after a 90 s outage of Harrowgate,
 and one hot sender's transaction that took 33 s. All were run again at the reference load, with two confirmers of one
 verifier each and three replicas a group, on a shared 32-core host that was several times oversubscribed. One run each.

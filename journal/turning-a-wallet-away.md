@@ -1,5 +1,8 @@
 # Turning a wallet away must cost less than serving it
 
+- **Topic:** Testing
+- **Summary:** A refused fill gets the prices alone, the line is kept short, and a busy node slows its waiting wallets' polls.
+
 ## The problem
 
 On one core, an rpc node of release 0.5.0 that carried 3,500 stock payments a second finalized 743 to 1,615 of 5,000, and then 10 to 42 of 1,500 ([the baseline](a-bench-that-flattered.md)).

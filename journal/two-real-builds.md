@@ -1,5 +1,8 @@
 # Two real builds
 
+- **Topic:** Testing
+- **Summary:** CI upgrades to a second build that a script makes from this source, and compares the formats with a record of the last release. Every message travels as a struct.
+
 **The problem.** [A version for the cluster](a-version-for-the-cluster.md) ended by saying that no two builds with different newest versions had ever run together. A check of that must run in CI, where a second build from nothing would take longer than all the tests.
 
 ## Where the second build comes from
@@ -45,4 +48,4 @@ It exits rather than raise an alarm, because an alarm outlasts the restart that 
 The first run of the whole upgrade, with two real builds, passed all 69 checks. The guess had been that something would break.
 
 Two things then did, through other changes. One removed an import that the inserted code used, so that code now names everything in full. The other began to record past state, and relies on one function making every write outside a transaction.
-The stand-in's rule wrote elsewhere, and both rpc nodes stopped at the first block of the new version. A real rule could have done the same, so [Changing a format](../docs/formats.md) now says where such a write goes.
+The stand-in's rule wrote elsewhere, and both rpc nodes stopped at the first block of the new version. A real rule could have done the same, so [Changing a format](../docs/contributing.md#formats) now says where such a write goes.

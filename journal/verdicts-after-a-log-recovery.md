@@ -1,5 +1,8 @@
 # Verdicts after a recovery of the log
 
+- **Topic:** Execution and state
+- **Summary:** A saved or taken verdict counts only until the log is next forced.
+
 A forced recovery may lose records that no committed block covers. A verifier that read them stops with an alarm. But a review found two holders of verdicts
 that never read the records: a standby, and a verifier that starts from a provisional checkpoint. Both would have confirmed a block over lost records for any builder
 that had its proof, and nobody could have derived that block again.

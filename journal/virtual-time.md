@@ -1,5 +1,8 @@
 # Virtual time for tests with real threads
 
+- **Topic:** Testing
+- **Summary:** The nodes' tests run on a clock that leaves out waits for a busy machine.
+
 ## The problem
 
 In three of the last four runs of CI before release 0.3.0, a test failed by chance. Two that are known by name were

@@ -1,5 +1,9 @@
 # Edits wait for a builder that has guessed wrong
 
+- **Topic:** Legs and the hold list
+- **Summary:** After a wrong prediction, banks' edits queue briefly until the builder has caught up.
+- **Overturned by:** After how many: [a-commit-of-64000-legs](a-commit-of-64000-legs.md). From version 6: [edits-on-notice](edits-on-notice.md)
+
 **Problem.** A builder predicts Harrowgate's answers from its copy of the allocations, and Harrowgate stops at the first wrong
 one. A bank that edits between the copy and the call therefore costs the builder a round trip, and can do that for every transaction.
 In a model of the hold list, a bank that aimed at 200 withdrawals forced 200 round trips. With edits held back after a wrong

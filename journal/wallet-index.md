@@ -1,5 +1,8 @@
 # An index of wallets
 
+- **Topic:** Wallets and the public ports
+- **Summary:** Keep whole rows of each wallet's transactions and transfers on the node's own disk, in order from block 1.
+
 **Problem.** To find one customer's payments, a support desk had to read the whole chain. Even that missed a salary which a contract had paid, since a payment of coin leaves no log.
 
 | Option | Verdict |

@@ -1,5 +1,8 @@
 # A stock wallet's wait beside a large block
 
+- **Topic:** Wallets and the public ports
+- **Summary:** Blocks at `/wallet` list nothing, and at the plain URL the call for an open transaction waits.
+
 **Problem.** After a `null` receipt, viem reads the head block whole, to look for a replacement, and it refuses a reply of over 10 MiB. A transfer takes 703 bytes there. So from 15,000 transfers in a block, or 7,500 a second, viem threw for payments that were then made.
 A model that stressed the wallets' port found that. At the plain URL it needed no fault, and at `/wallet` a stall that outlasted the hold. In a stall of 40 s, 500 payments a second also downloaded 11.5 GB, and 10,459 of 51,000 new ones were turned away. With a prototype whose blocks listed nothing, that was 0.2 GB and none.
 
@@ -56,6 +59,7 @@ So when the hold ends, the call needs an answer other than the open transaction.
 
 Only `null` suits both in a mixed batch, and it is false: a program may take it for a dropped transaction, and pay again. So the node tells the two apart after all, by the order in which each writes a call's members. Headers do not do it, since in a browser both send the same.
 That is a guess, and Go's client writes as viem does. But it only chooses between true answers, so a wrong guess costs a delay and a retry, and only beside large blocks.
+Go's client and jsonrpsee were later told from viem by their headers. To miss viem is the worse mistake, so only headers that no JavaScript runtime sends count. A Go program that sets its own `User-Agent` is still taken for viem.
 
 A mixed batch of viem's is held for 7 s. With no hold, its 28 tries would be used up in 20 s. With 7 s they last 216 s, and the batch's other calls stay within their 10 s.
 

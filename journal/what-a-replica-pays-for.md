@@ -1,5 +1,9 @@
 # What a replica pays for
 
+- **Topic:** Replication
+- **Summary:** The replicas pay for messages. Their roofline, and what wider batches and slower loops gain and cost.
+- **Overturned by:** The linger is gone: [sharing-wake-ups](sharing-wake-ups.md).
+
 **Problem.** At the reference load, the ten replicas took 3.4 of the deployment's 7 cores, and 0.9 of its 1.4 when idle. The targets for the whole deployment are 3.5 and 0.4.
 A model that profiled release 0.3.0 found that the logs used more CPU at 1,500 transactions a second than at 20,000. So they pay for messages, and [not for what is in them](cost-of-an-entry.md).
 

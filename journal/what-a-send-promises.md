@@ -1,5 +1,9 @@
 # What a failed send promises
 
+- **Topic:** Wallets and the public ports
+- **Summary:** Every error of a send but "in doubt" means "not accepted".
+- **Overturned by:** How a node knows: [first-outcomes](first-outcomes.md). Two answers: [repeated-sends](repeated-sends.md)
+
 **Problem.** A wallet that gets an error signs the next nonce and tries again. If the first transaction was in fact
 accepted, it pays twice. So every error but -32010 has to mean "not accepted". The reasoning here is argued, and each
 case has a test in `crates/rpc/tests/node/sending.rs`.

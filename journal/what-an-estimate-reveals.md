@@ -1,5 +1,8 @@
 # What an estimate may reveal
 
+- **Topic:** Legs and the hold list
+- **Summary:** An estimate shows neither a balance nor a freeze, unless the owner opts in.
+
 **Problem.** `eth_estimateGas` asks Harrowgate whether a withdrawal could settle, and needs no token. Bisecting on the amount gave an
 allocation's exact balance in 70 calls, and `bank_frozen` told anybody that a bank was frozen. A freeze also showed on Harrowgate's
 public port, as a count of calls to `harrowgate_freezeBank` in `/metrics`.

@@ -1,5 +1,9 @@
 # What replication assumed of its libraries, and what they do
 
+- **Topic:** Replication
+- **Summary:** What replication assumed of its libraries, and what they really do.
+- **Overturned by:** Half-written records: [failed-syncs-and-copies](failed-syncs-and-copies.md)
+
 Found by reading fjall 3.1.13, lsm-tree 3.1.10, raft-log 0.4.6, chunked-wal 0.2.3 and openraft 0.10.2 beside our calls.
 "Shown" means that a test failed before the fix. The rest are argued from the source.
 

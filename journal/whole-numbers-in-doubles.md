@@ -1,5 +1,8 @@
 # Whole numbers in doubles
 
+- **Topic:** Execution and state
+- **Summary:** Curve arithmetic in doubles gained a sixth on a processor that never runs it, and nothing on one that does.
+
 **Problem.** Without AVX-512, curve arithmetic is a seventh of [a whole cluster's CPU](the-highest-rate-of-one-machine.md). [The AVX2 code](lanes-for-avx2.md) multiplies nine limbs of 29 bits, which takes 533 vector operations for eight numbers,
 and 771 instructions with its spills. The floating-point multiplier reads 53 bits where the one for integers reads 32, so we expected it to gain a quarter or more.
 

@@ -1,5 +1,8 @@
 # Writing each record once
 
+- **Topic:** The log and its followers
+- **Summary:** Segments point into the Raft log's files, and large appends travel on several connections.
+
 ## The roofline
 
 At 400,000 transactions a second of about 170 bytes, the log takes in 68 MB/s. With five replicas on 8-core machines:

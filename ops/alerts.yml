@@ -218,6 +218,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has found part of its history lost or damaged. `kestrel status` names it."
 
+      - alert: OldRowsMissing
+        expr: max by (node) (kestrel_raft_cold_failing) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.node }} lacks old rows, and stops at the first command that needs one. `kestrel status` says why."
+
       - alert: ArchiveUnreadable
         expr: >-
           increase(kestrel_log_archive_read_failures_total[10m]) > 0

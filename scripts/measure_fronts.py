@@ -1,4 +1,4 @@
-"""Measures what front nodes hold and serve, for docs/fronts.md.
+"""Measures what front nodes hold and serve, for docs/deployment.md#front-nodes.
 
 Build with `cargo build --release --workspace --bin kestrel --example load_front`. Then run one of:
 

@@ -29,6 +29,9 @@ METRIC_SECTIONS = {
     "Any node": r"",
 }
 
+# The messages of errors that only pass on another type's message.
+WRAPPED = {"OutOfRange": "{parameter}: must be from {least} to {most}"}
+
 # For each table of a config file, TOML that leads into it.
 DESCRIPTION_TABLES = ["", "[chain]", "[archive]", "[time]", "[participant.any]", "[[host]]"]
 NODE_TABLES = ["", "[drain]", "[public]", "[public.limits]"]
@@ -65,7 +68,8 @@ def command_rows(*path: str) -> Iterator[tuple[str, str]]:
     for name, about in subcommands(*path):
         usage = re.findall(r"Usage: \S+ (.*)", kestrel(*path, name, "-h"))[0]
         shown = f"`{re.sub(r'[<>]', '', usage.replace(' [OPTIONS]', ''))}`"
-        yield f"[{shown}](#kestrel-{name})" if subcommands(*path, name) else shown, f"{about}."
+        has_section = not path and subcommands(name)
+        yield f"[{shown}](#kestrel-{name})" if has_section else shown, f"{about}."
 
 
 def commands() -> str:
@@ -103,9 +107,9 @@ def refusals() -> str:
 
 def command_errors() -> str:
     variants = source("crates/ledger-rules/src/outcome.rs").partition("enum CommandError")[2]
-    variant = r'#\[error\(\s*"(.*)"\s*\)\]\s*(?:#\[strum\(serialize = "(\w+)"\)\]\s*)?(\w+)'
+    variant = r'#\[error\(\s*"(.*)"[^"]*?\)\]\s*(?:#\[strum\(serialize = "(\w+)"\)\]\s*)?(\w+)'
     rows = (
-        (f"`{reason or snake_case(name)}`", re.sub(r"{\w+}", "…", message))
+        (f"`{reason or snake_case(name)}`", re.sub(r"{\w+}", "…", WRAPPED.get(name, message)))
         for message, reason, name in re.findall(variant, variants)
     )
     return table(["Reason", "Message"], sorted(rows))

@@ -6,7 +6,14 @@ from pathlib import Path
 
 from eth_account import Account
 from hexbytes import HexBytes
-from kestrel_client import PAYMENT_ID_GAS, Connection, KestrelError, KestrelProvider, payment_id
+from kestrel_client import (
+    PAYMENT_ID_GAS,
+    Connection,
+    KestrelError,
+    KestrelProvider,
+    payment_id,
+    with_deadline,
+)
 from web3 import Web3
 from web3.contract import Contract
 from web3.middleware import SignAndSendRawMiddlewareBuilder
@@ -20,7 +27,7 @@ GATEWAY_ABI = Path(__file__).parents[2] / "contracts/compiled/Gateway.abi.json"
 DEV_KEY = "0xac0974bec39a17e36ba4a6b4d238ff944bacb478cbed5efcae784d7bf4f2ff80"
 ACCOUNT = Account.from_key(os.environ.get("PRIVATE_KEY", DEV_KEY))
 URL = os.environ.get("ETH_RPC_URL", "http://127.0.0.1:8545")
-CONNECTION = Connection(URL)
+CONNECTION = Connection(URL, viewer=ACCOUNT)
 
 
 class Refused(Exception):
@@ -47,7 +54,7 @@ def send(w3: Web3, transaction: TxParams) -> HexBytes:
         "accessList": [*transaction.get("accessList", []), *payment_id()],
         "gas": transaction["gas"] + PAYMENT_ID_GAS,
     }
-    signed = ACCOUNT.sign_transaction({**transaction, **own, "nonce": nonce})
+    signed = ACCOUNT.sign_transaction(with_deadline({**transaction, **own, "nonce": nonce}))
     try:
         return HexBytes(CONNECTION.deliver(signed.raw_transaction))
     except KestrelError as failure:

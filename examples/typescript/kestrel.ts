@@ -1,11 +1,10 @@
 // What a viem wallet needs for Kestrel: the chain, the gateway, sending once, and waiting for an outcome.
 
 import { paymentId } from "kestrel-client";
-import { kestrelTransport } from "kestrel-client/viem";
+import { kestrelWallet } from "kestrel-client/viem";
 import {
   type Address,
   type Hex,
-  createWalletClient,
   defineChain,
   encodeAbiParameters,
   keccak256,
@@ -41,10 +40,7 @@ export function connect(
   key = (process.env.PRIVATE_KEY ?? DEV_KEY) as Hex,
 ) {
   // No nonce manager: a refused transaction takes no nonce, so a local count would leave a gap.
-  const account = privateKeyToAccount(key);
-  return createWalletClient({ account, chain: kestrel, transport: kestrelTransport(url) }).extend(
-    publicActions,
-  );
+  return kestrelWallet(privateKeyToAccount(key), kestrel, url).extend(publicActions);
 }
 
 /** The ID under which Harrowgate records a withdrawal. */

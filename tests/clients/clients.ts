@@ -1,6 +1,8 @@
 // Stock clients on their defaults, each with a wallet of its own.
 
+import { once } from "node:events";
 import { cpSync, mkdtempSync, rmSync, symlinkSync } from "node:fs";
+import { type AddressInfo, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { type TestContext, after } from "node:test";
@@ -25,6 +27,14 @@ export function copyOfProject(t: TestContext, project: string) {
   for (const name of ["package.json", "node_modules"])
     symlinkSync(resolve(name), join(scratch, name));
   return scratch;
+}
+
+export async function freePort() {
+  const server = createServer().listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const { port } = server.address() as AddressInfo;
+  await once(server.close(), "close");
+  return port;
 }
 
 export function clientsOf(url: string) {

@@ -5,9 +5,11 @@ import { spawn } from "node:child_process";
 import { EventEmitter, once } from "node:events";
 import { createInterface } from "node:readline";
 import { type TestContext, after, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Connection, type Options } from "kestrel-client";
-import { keccak256, toHex } from "viem";
-import { PATIENCE_MS, eventually } from "../devnet.ts";
+import { type Hex, keccak256, toHex } from "viem";
+import { privateKeyToAccount } from "viem/accounts";
+import { PATIENCE_MS, devKey, eventually } from "../devnet.ts";
 import { type Asked, type Reply, closedPort, failure, http, result, serve } from "./proxy.ts";
 
 interface Subject {
@@ -17,7 +19,11 @@ interface Subject {
   /** Gives the verdict, and its block or its reason. */
   settle(signed: string, timeoutMs?: number, isResumed?: boolean): Promise<string>;
 }
-type Settings = Required<Options>;
+type Settings = Required<Omit<Options, "viewer" | "chainId" | "tokenLifeMs">> & {
+  viewerKey?: Hex;
+  chainId?: number;
+  tokenLifeMs?: number;
+};
 
 const python = spawn("python", ["tests/clients/python_connection.py"], {
   stdio: ["pipe", "pipe", "inherit"],
@@ -31,8 +37,9 @@ createInterface(python.stdout).on("line", (line) => {
 let ids = 0;
 
 const PACKAGES: Record<string, (urls: string[], settings: Settings) => Promise<Subject>> = {
-  async TypeScript(urls, settings) {
-    const connection = new Connection(urls, settings);
+  async TypeScript(urls, { viewerKey, ...settings }) {
+    const viewer = viewerKey && privateKeyToAccount(viewerKey);
+    const connection = new Connection(urls, { ...settings, viewer });
     return {
       request: (method, ...params) => connection.request({ method, params }),
       deliver: (signed) => connection.deliver(signed),
@@ -47,7 +54,7 @@ const PACKAGES: Record<string, (urls: string[], settings: Settings) => Promise<S
       },
     };
   },
-  async Python(urls, { patienceMs, timeoutMs, acceptStale, headers }) {
+  async Python(urls, { patienceMs, timeoutMs, acceptStale, headers, ...ofTokens }) {
     const number = ids++;
     const call = async (verb: string, ...args: unknown[]) => {
       const id = ids++;
@@ -56,7 +63,7 @@ const PACKAGES: Record<string, (urls: string[], settings: Settings) => Promise<S
       if (error) throw Object.assign(new Error(), error);
       return result;
     };
-    await call("new", urls, patienceMs, timeoutMs, acceptStale, headers);
+    await call("new", urls, patienceMs, timeoutMs, acceptStale, headers, ofTokens);
     return {
       request: (method, ...params) => call("request", method, params),
       deliver: (signed) => call("deliver", signed),
@@ -76,6 +83,8 @@ const RECEIPT = { status: "0x1", blockNumber: "0x7" };
 const under = (recovery: number) => ({ "kestrel-recovery": `${recovery}` });
 const known = () => failure(-32010, `already known: ${HASH} is accepted`, HASH);
 const rejected = (reason: string) => failure(-32003, reason, { reason });
+const unauthenticated = () =>
+  new Response(failure(-32007, "no token", { reason: "unauthenticated" }).body, { status: 401 });
 
 /** After each of these, the call may have run. */
 const LOSSES: Record<string, () => Reply> = {
@@ -430,6 +439,50 @@ for (const [language, connect] of Object.entries(PACKAGES)) {
         const node = await connect([await serve(t, answer)], USUAL);
         assert.equal(await node.settle(SIGNED, 300), "unknown");
       }
+    });
+
+    test("a fill that has only the prices is no answer", async (t) => {
+      const whole = { raw: "0x02", tx: { nonce: "0x1" } };
+      const node = await scripted(t, [result({ overloaded: true, tx: {} }), result(whole)]);
+      assert.deepEqual(await node.request("eth_fillTransaction", {}), whole);
+    });
+
+    test("a token is made when a node asks, and renewed when it is old or refused", async (t) => {
+      const tokens: unknown[] = [];
+      let refused: unknown;
+      const url = await serve(t, ({ method, headers }) => {
+        const token = headers["x-authorization-token"];
+        if (method === "eth_chainId") return result("0x7");
+        tokens.push(token);
+        return token && token !== refused ? result(HASH) : unauthenticated();
+      });
+      const node = await connect([url], { ...USUAL, viewerKey: devKey(0) });
+      assert.equal(await node.request(SEND, SIGNED), HASH);
+      await sleep(1_000);
+      await node.request("eth_blockNumber");
+      refused = tokens[1];
+      await node.request("eth_blockNumber");
+      assert.deepEqual(tokens.slice(0, 4), [undefined, refused, refused, refused]);
+      assert.match(`${tokens[4]}`, /^[\da-f]{130}0{25}7[\da-f]{32}$/);
+
+      const brief = { ...USUAL, viewerKey: devKey(0), chainId: 9, tokenLifeMs: 2_000 };
+      const pinned = await connect([url], brief);
+      await pinned.request("eth_blockNumber");
+      await sleep(1_000);
+      await pinned.request("eth_blockNumber");
+      const [none, first, second] = tokens.slice(5);
+      assert.ok(!none && first && second && first !== second);
+      assert.equal(`${second}`.slice(140, 156), "9".padStart(16, "0"));
+    });
+
+    test("a token that no node takes is a definite error, which settles no earlier attempt", async (t) => {
+      const denied = { name: "NodeError", code: -32007 };
+      const node = await scripted(t, [unauthenticated(), "reset", unauthenticated()]);
+      await assert.rejects(node.request(SEND, SIGNED), denied);
+      await assert.rejects(node.request(SEND, SIGNED), { name: "InDoubt" });
+      const viewer = { viewerKey: devKey(0), chainId: 7 };
+      const signing = await scripted(t, [unauthenticated(), unauthenticated()], viewer);
+      await assert.rejects(signing.request("eth_blockNumber"), denied);
     });
 
     test("bad input is named, and nothing is sent", async (t) => {

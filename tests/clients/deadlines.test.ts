@@ -4,8 +4,12 @@ import assert from "node:assert/strict";
 import { after, describe, test } from "node:test";
 import { Wallet } from "ethers";
 import { Connection, acceptBefore } from "kestrel-client";
-import { KestrelProvider, withDeadlines as signerWithDeadlines } from "kestrel-client/ethers";
-import { kestrelTransport, withDeadlines } from "kestrel-client/viem";
+import {
+  KestrelProvider,
+  kestrelWallet as ethersWallet,
+  withDeadlines as signerWithDeadlines,
+} from "kestrel-client/ethers";
+import { kestrelTransport, kestrelWallet, withDeadlines } from "kestrel-client/viem";
 import { type Hex, createWalletClient, publicActions } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
 import { kestrel } from "../../examples/typescript/kestrel.ts";
@@ -66,14 +70,17 @@ for (const [library, pay] of Object.entries(LIBRARIES)) {
   });
 }
 
-test("a library's own send has the entry, and keeps one that its caller gave", async () => {
+test("a library's own send has the entry, and keeps one that its caller gave", async (t) => {
   const [payment, own] = [{ to: PAYEE, value: 1n } as const, acceptBefore(2 ** 47)];
-  const [client, signer] = [viem(PATIENCE_MS), new Wallet(newKey(), provider)];
+  const client = kestrelWallet(privateKeyToAccount(newKey()), kestrel, net.url).extend(
+    publicActions,
+  );
+  const signer = ethersWallet(new Wallet(newKey()), net.url);
+  t.after(() => signer.provider.destroy());
   const sends = [
     (more: object) => client.sendTransaction({ ...payment, ...more }),
     async (more: object) => (await signer.sendTransaction({ ...payment, ...more })).hash as Hex,
   ];
-  signerWithDeadlines(signer, PATIENCE_MS);
   for (const send of sends) {
     const sent = async (more: object) => client.getTransaction({ hash: await send(more) });
     const { accessList, gas } = await sent({});

@@ -3,11 +3,10 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { type AddressInfo, createServer } from "node:net";
 import { type TestContext, test } from "node:test";
 import { type Hex, erc20Abi, parseEther, toHex } from "viem";
 import { eventually, post, request, startDevnet } from "../devnet.ts";
-import { ANVIL, CAST, clientsOf, copyOfProject } from "./clients.ts";
+import { ANVIL, CAST, clientsOf, copyOfProject, freePort } from "./clients.ts";
 import { PAYEE, forwarder } from "./fixtures.ts";
 
 const net = await startDevnet({ rpcs: "1", "block-time": "20ms", "proof-latency": "20ms" });
@@ -52,14 +51,6 @@ async function serve(t: TestContext, cwd: string, [program, ...args]: string[], 
       assert.equal(child.exitCode, null, output);
       return pattern.exec(output.slice(from));
     }).catch((error) => assert.fail(`${error}\n${output}`));
-}
-
-async function freePort() {
-  const server = createServer().listen(0, "127.0.0.1");
-  await once(server, "listening");
-  const { port } = server.address() as AddressInfo;
-  await once(server.close(), "close");
-  return port;
 }
 
 test("cast run replays a transaction 1,000 blocks back", async () => {

@@ -1,18 +1,32 @@
-// `payer.ts viem|ethers URL KEY FOLDER PAYMENTS` makes a JSON list of payments at once, and prints how.
+// `payer.ts viem|ethers URL KEY FOLDER PAYMENTS` makes a JSON list of payments at once, and prints how each ends.
 
 import { Wallet } from "ethers";
-import { Connection, type Hex, Payer } from "kestrel-client";
+import { Connection, type Hex, Payer, type Paying } from "kestrel-client";
 import { accountOf } from "kestrel-client/ethers";
 import { FolderStore } from "kestrel-client/folder";
 import { privateKeyToAccount } from "viem/accounts";
 
 const [library, url, key, folder, payments] = process.argv.slice(2);
 const account = library === "viem" ? privateKeyToAccount(key as Hex) : accountOf(new Wallet(key));
-const payer = new Payer(new Connection(url), account, new FolderStore(folder));
+const payer = new Payer(
+  new Connection(url, { viewer: account }),
+  account,
+  new FolderStore(folder),
+  { firstNonce: 0 },
+);
 
-const pay = ({ id, value, ...rest }: { id: string; value: string; to: Hex }) =>
-  payer.pay(id, { ...rest, value: BigInt(value) }).then(
-    (end) => (end.verdict === "not paid" ? end.reason : end.verdict),
+interface Asked extends Paying {
+  id: string;
+  value: string;
+  to: Hex;
+}
+
+JSON.parse(payments).forEach(async (asked: Asked, index: number) => {
+  const { id, value, timeoutMs, acceptWithinMs, renewsExpired, mostGas, ...rest } = asked;
+  const options = { timeoutMs, acceptWithinMs, renewsExpired, mostGas };
+  const end = await payer.pay(id, { ...rest, value: BigInt(value) }, options).then(
+    (end) => (end.verdict === "not paid" ? (end.rejection ?? end.reason) : end.verdict),
     (error) => (error.code === "ENOENT" ? "FileNotFoundError" : error.name),
   );
-console.log(JSON.stringify(await Promise.all(JSON.parse(payments).map(pay))));
+  console.log(`${index} ${end}`);
+});

@@ -3,14 +3,16 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync } from "node:fs";
+import { cpSync, mkdtempSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
-import { type Hex, parseEther, toHex } from "viem";
+import { Connection, Payer } from "kestrel-client";
+import { type Hex, keccak256, parseEther, parseTransaction, toHex } from "viem";
+import { privateKeyToAccount } from "viem/accounts";
 import { devKey, eventually, post, request, startDevnet } from "../devnet.ts";
 import { MISSING_ALLOCATION, withdrawal } from "./fixtures.ts";
-import { type Asked, forward, serve } from "./proxy.ts";
+import { type Asked, failure, forward, http, result, serve } from "./proxy.ts";
 
 const net = await startDevnet();
 const PROGRAMS = {
@@ -30,17 +32,20 @@ function newWallet() {
     const all = [...args, url, key, folder, JSON.stringify(payments)];
     return spawn(program, all, { stdio: ["ignore", "pipe", "inherit"] });
   };
-  const pay = async (...args: Parameters<typeof start>): Promise<string[]> =>
-    JSON.parse(await text(start(...args).stdout));
+  const pay = async (...args: Parameters<typeof start>) => {
+    const lines = (await text(start(...args).stdout)).trim().split("\n");
+    return lines.toSorted().map((line) => line.split(" ")[1]);
+  };
   const transfer = (id: string, value = 1) => ({ id, to, value: String(value) });
   const received = async () => Number((await post(net.url, request("eth_getBalance", to))).result);
-  return { start, pay, transfer, received };
+  return { start, pay, transfer, received, store };
 }
 
 const withdraw = (id: string, allocation: Hex) => {
   const [to, value] = [net.cluster.gateway, String(parseEther("2"))];
   return { id, to, value, data: withdrawal(allocation) };
 };
+const isFill = (asked: Asked) => asked.method === "eth_fillTransaction";
 const isSend = (asked: Asked) => asked.method === "eth_sendRawTransaction";
 
 test("programs in every library that pay the same list side by side make each payment once", async () => {
@@ -85,7 +90,7 @@ for (const library of ["viem", "web3"] as const) {
   });
 
   test(`${library}: a payment that is refused behind another is signed again`, async (t) => {
-    const { start, pay, transfer, received } = newWallet();
+    const { pay, transfer, received } = newWallet();
     const bad = withdraw("too much", await net.allocate("1"));
     let sends = 0;
     const url = await serve(t, async (asked) => {
@@ -97,28 +102,153 @@ for (const library of ["viem", "web3"] as const) {
     });
     // Until a builder has asked Harrowgate about the leg, its nonce counts as taken.
     const { first, second } = await net.whilePaused("builder", async () => {
-      const first = text(start(library, [bad], url).stdout);
+      const first = pay(library, [bad], url);
       await eventually("the withdrawal", () => sends === 1);
       const second = pay(library, [transfer("behind")], url);
       await eventually("the transfer", () => sends === 2);
       return { first, second };
     });
-    assert.deepEqual(
-      [JSON.parse(await first), await second],
-      [["allocation_insufficient"], ["paid"]],
-    );
+    assert.deepEqual([await first, await second], [["allocation_insufficient"], ["paid"]]);
     assert.deepEqual([sends, await received()], [3, 1]);
     assert.deepEqual(await pay(library, [bad], url), ["allocation_insufficient"]);
     assert.equal(sends, 3);
+  });
+
+  test(`${library}: a fill that an overloaded node cuts short is asked for again`, async (t) => {
+    const { pay, transfer, received } = newWallet();
+    const prices = JSON.parse(readFileSync("crates/front/src/prices-alone.json", "utf8"));
+    let fills = 0;
+    const url = await serve(t, (asked) =>
+      isFill(asked) && fills++ < 2 ? result(prices) : forward(net.url, asked),
+    );
+    assert.deepEqual([await pay(library, [transfer("a")], url), await received()], [["paid"], 1]);
+  });
+
+  test(`${library}: its time limit also ends a payment that is queued or being filled`, async (t) => {
+    const { start, pay, transfer, received } = newWallet();
+    let [isDown, ends] = [true, ""];
+    const url = await serve(t, (asked) => (isDown ? http(503) : forward(net.url, asked)));
+    const hasty = ["b", "c"].map((id) => ({ ...transfer(id), timeoutMs: 300 }));
+    const program = start(library, [transfer("a"), ...hasty], url);
+    const exit = once(program, "close");
+    program.stdout.on("data", (text) => (ends += text));
+    await eventually("two ends", () => ends.split("\n").length > 2);
+    isDown = false;
+    await exit;
+    assert.deepEqual(ends.trim().split("\n").toSorted(), ["0 paid", "1 unknown", "2 unknown"]);
+    assert.deepEqual(await pay(library, hasty.slice(1), await serve(t, () => "hang")), ["unknown"]);
+    assert.deepEqual([await pay(library, [transfer("b")]), await received()], [["paid"], 2]);
+  });
+
+  test(`${library}: an expired attempt is signed again only if it was not at fault, or if asked`, async (t) => {
+    const { pay, transfer, received } = newWallet();
+    /** Turns the first attempt away for `reason`, and then lets it expire. Gives each one's tip. */
+    const payAfter = async (reason: string, payment: object) => {
+      const [attempts, script] = [new Set<Hex>(), [reason, "expired"]];
+      const url = await serve(t, (asked) => {
+        // A node's suggestion varies.
+        if (isFill(asked)) asked.params[0].maxPriorityFeePerGas = toHex(2 * 10 ** 9);
+        if (isFill(asked)) asked.body = JSON.stringify(request(asked.method, ...asked.params));
+        if (!isSend(asked)) return forward(net.url, asked);
+        attempts.add(asked.params[0]);
+        // The first send is made before the wait begins.
+        const reason = attempts.size > 1 ? undefined : sends++ ? script.shift() : script[0];
+        return reason ? failure(-32003, reason, { reason }) : forward(net.url, asked);
+      });
+      let sends = 0;
+      const [end] = await pay(library, [payment], url);
+      const tips = [...attempts].map((it) => parseTransaction(it).maxPriorityFeePerGas!);
+      return [end, ...tips.map((tip) => tip - tips[0])];
+    };
+    assert.deepEqual(await payAfter("wallet_blocked", transfer("a")), ["wallet_blocked", 0n]);
+    assert.deepEqual(await pay(library, [transfer("a")]), ["wallet_blocked"]);
+    const patient = { ...transfer("b"), renewsExpired: true };
+    assert.deepEqual(await payAfter("wallet_blocked", patient), ["paid", 0n, 0n]);
+    assert.deepEqual(await payAfter("price_floor", transfer("c")), ["paid", 0n, 1n]);
+    assert.equal(await received(), 2);
+  });
+
+  test(`${library}: a second call does not renew an attempt that has expired`, async (t) => {
+    const { start, pay, transfer, received } = newWallet();
+    let first: Hex | undefined;
+    const silent = await serve(t, (asked) =>
+      isSend(asked) ? ((first = asked.params[0]), "hang") : forward(net.url, asked),
+    );
+    const program = start(library, [transfer("a")], silent);
+    await eventually("its send", () => first);
+    program.kill("SIGKILL");
+    await once(program, "exit");
+    const late = await serve(t, (asked) =>
+      isSend(asked) && asked.params[0] === first
+        ? failure(-32003, "expired", { reason: "expired" })
+        : forward(net.url, asked),
+    );
+    assert.deepEqual(await pay(library, [transfer("a")], late), ["expired"]);
+    assert.equal(await received(), 0);
+  });
+
+  test(`${library}: an old copy of the store pays nothing, and fails nothing`, async () => {
+    const { pay, transfer, received, store } = newWallet();
+    const later = [transfer("b"), withdraw("c", await net.allocate("2"))];
+    assert.deepEqual(await pay(library, [transfer("a")]), ["paid"]);
+    cpSync(store, `${store}-old`, { recursive: true });
+    assert.deepEqual(await pay(library, later), ["paid", "paid"]);
+    const ends = await pay(library, [transfer("a"), ...later], net.url, `${store}-old`);
+    assert.deepEqual([...ends, await received()], ["paid", "StoreIsBehind", "StoreIsBehind", 2]);
   });
 
   test(`${library}: a reused ID, a failed estimate and a missing store pay nothing`, async () => {
     const { pay, transfer, received } = newWallet();
     assert.deepEqual(await pay(library, [transfer("a")]), ["paid"]);
     const bad = [transfer("a", 2), withdraw("b", MISSING_ALLOCATION), transfer("")];
-    assert.deepEqual(await pay(library, bad), ["IdReused", "NodeError", "TypeError"]);
+    assert.deepEqual(await pay(library, bad), ["IdReused", "allocation_missing", "TypeError"]);
+    const faulty = [
+      { ...transfer("c"), value: `${10n ** 30n}` },
+      { ...transfer("d"), to: net.cluster.gateway },
+      { ...transfer("g"), mostGas: 21_000 },
+      { ...transfer("e"), to: "0x12" },
+      { ...transfer("f"), reference: "two\nlines" },
+    ];
+    const ends = ["insufficient_funds", "reverted", "estimate_failed", "TypeError", "TypeError"];
+    assert.deepEqual(await pay(library, faulty), ends);
     const missing = join(net.dir, "missing");
     assert.deepEqual(await pay(library, [transfer("a")], net.url, missing), ["FileNotFoundError"]);
     assert.equal(await received(), 1);
   });
 }
+
+test("a signer or a store that hangs holds up no payment past its time limit", async () => {
+  const [account, records] = [privateKeyToAccount(devKey(wallets++)), new Map<string, string>()];
+  let hanging = "";
+  const unless = <T>(step: string, work: () => T) =>
+    step === hanging ? new Promise<never>(() => {}) : Promise.resolve(work());
+  const store = {
+    get: (key: string) => unless("get", () => records.get(key)),
+    add: (key: string, value: string) =>
+      unless("add", () => records.get(key) ?? (records.set(key, value), value)),
+  };
+  const signTransaction = (tx: object) => unless("sign", () => account.signTransaction(tx));
+  const payer = new Payer(new Connection(net.url), { ...account, signTransaction }, store);
+  const to = keccak256("0x").slice(0, 42) as Hex;
+  for (hanging of ["get", "sign", "add"]) {
+    assert.equal((await payer.pay("a", { to }, { timeoutMs: 500 })).verdict, "unknown");
+  }
+  hanging = "";
+  assert.equal((await payer.pay("a", { to })).verdict, "paid");
+});
+
+test("both packages have a type for each reason in the manual", () => {
+  const read = (path: string) => readFileSync(path, "utf8");
+  const refusals = read("docs/reasons.md").split("<!-- end -->")[0];
+  const rejections = read("docs/kestrel-api.md").split("### Rejections")[1].split("###")[0];
+  const cells = (refusals + rejections).match(/^\| `\w+`[^|]*/gm)!;
+  const reasons = cells.flatMap((cell) => cell.match(/\w+/g)!);
+  assert.ok(reasons.length > 50);
+  for (const file of ["typescript/src/reasons.ts", "python/kestrel_client/reasons.py"]) {
+    const source = read(`clients/${file}`);
+    assert.deepEqual(
+      reasons.filter((reason) => !source.includes(`"${reason}"`)),
+      [],
+    );
+  }
+});

@@ -5,6 +5,7 @@ import sys
 import threading
 from typing import Any
 
+from eth_account import Account
 from kestrel_client import Connection
 
 connections: dict[int, Connection] = {}
@@ -13,13 +14,17 @@ printing = threading.Lock()
 
 def run(number: int, verb: str, args: list[Any]) -> Any:
     match verb, args:
-        case "new", [urls, patience_ms, timeout_ms, accept_stale, headers]:
+        case "new", [urls, patience_ms, timeout_ms, accept_stale, headers, of_tokens]:
+            key = of_tokens.get("viewerKey")
             connections[number] = Connection(
                 urls,
                 patience_s=patience_ms / 1000,
                 timeout_s=timeout_ms / 1000,
                 accept_stale=accept_stale,
                 headers=headers,
+                viewer=key and Account.from_key(key),
+                chain_id=of_tokens.get("chainId"),
+                token_life_s=of_tokens.get("tokenLifeMs", 3_600_000) / 1000,
             )
             return None
         case "outcome", [tx_hash]:

@@ -1,24 +1,32 @@
-"""`python_payer.py URL KEY FOLDER PAYMENTS` makes a JSON list of payments at once, and prints how."""
+"""`python_payer.py URL KEY FOLDER PAYMENTS` makes a JSON list of payments at once, as payer.ts does."""
 
 import json
+import os
 import sys
-from concurrent.futures import ThreadPoolExecutor
+import threading
 from typing import Any
 
 from eth_account import Account
-from kestrel_client import Connection, FolderStore, KestrelError, Payer
+from kestrel_client import Connection, FolderStore, Payer
 
 url, key, folder, payments = sys.argv[1:]
-payer = Payer(Connection(url), Account.from_key(key), FolderStore(folder))
+account = Account.from_key(key)
+payer = Payer(Connection(url, viewer=account), account, FolderStore(folder), first_nonce=0)
 
 
-def pay(payment: dict[str, Any]) -> str:
+def pay(index: int, payment: dict[str, Any]) -> None:
+    payment["value"] = int(payment["value"])
+    payment["timeout_s"] = payment.pop("timeoutMs", 120_000) / 1000
+    payment["accept_within_s"] = payment.pop("acceptWithinMs", 60_000) / 1000
+    payment["renews_expired"] = payment.pop("renewsExpired", False)
+    payment["most_gas"] = payment.pop("mostGas", 2**64)
     try:
-        end = payer.pay(**{**payment, "value": int(payment["value"])})
-    except (KestrelError, TypeError, FileNotFoundError) as error:
-        return type(error).__name__
-    return end.reason or end.verdict
+        end = payer.pay(**payment)
+        how: str = end.rejection or end.reason or end.verdict
+    except Exception as error:  # noqa: BLE001 (The test judges it.)
+        how = type(error).__name__
+    os.write(1, f"{index} {how}\n".encode())
 
 
-with ThreadPoolExecutor(32) as threads:
-    print(json.dumps(list(threads.map(pay, json.loads(payments)))))
+for each in enumerate(json.loads(payments)):
+    threading.Thread(target=pay, args=each).start()

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { readFileSync, symlinkSync, writeFileSync } from "node:fs";
+import { mkdirSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join, resolve } from "node:path";
@@ -22,6 +22,15 @@ const guide = readFileSync("docs/wallet-guide.md", "utf8");
 for (const [, name, code] of guide.matchAll(/^```\w+ file=(\S+)\n(.*?)^```/gms)) {
   writeFileSync(join(net.dir, name), code);
 }
+// The guide gives this change in words.
+const withEthers = readFileSync(join(net.dir, "pay.mts"), "utf8")
+  .replace(
+    /.*viem\/accounts.*/,
+    'import { Wallet } from "ethers"; import { accountOf } from "kestrel-client/ethers";',
+  )
+  .replace(/privateKeyToAccount\(.*\)/, "accountOf(new Wallet(process.env.KEY!))");
+writeFileSync(join(net.dir, "pay-ethers.mts"), withEthers);
+mkdirSync(join(net.dir, "payments"));
 symlinkSync(resolve("node_modules"), join(net.dir, "node_modules"));
 
 /** Six lost replies outlast the retries that viem and web3.py make unseen. */
@@ -59,7 +68,7 @@ for (const [fault, { losses, repeats }] of Object.entries(PROXIES)) {
     const program = name.endsWith(".py") ? "python" : "tsx";
     test(`the guide's ${name} pays once behind a proxy that ${fault}`, async () => {
       const payee = slice(keccak256(toHex(name + fault)), 12);
-      assert.equal(await run(program, join(net.dir, name), payee, "1"), "success");
+      assert.equal(await run("env", "-C", net.dir, program, name, payee, payee, "1"), "paid");
       assert.equal(await read("eth_getBalance", payee), parseEther("1"));
     });
   }

@@ -7,7 +7,7 @@ import { test } from "node:test";
 import { Ajv2019 } from "ajv/dist/2019.js";
 import { type Hex, encodeFunctionData, erc20Abi, toHex } from "viem";
 import { parse } from "yaml";
-import { GATEWAY, connect, gatewayAbi } from "../../examples/typescript/kestrel.ts";
+import { GATEWAY, connect, gatewayAbi, kestrel } from "../../examples/typescript/kestrel.ts";
 import { devKey, post, request, startDevnet } from "../devnet.ts";
 import { MISSING_ALLOCATION, PAYEE, TOKEN_INITCODE } from "./fixtures.ts";
 
@@ -61,7 +61,8 @@ async function sendEachKind(url: string, token: Hex) {
   const args = [MISSING_ALLOCATION, MISSING_ALLOCATION, "bank-02"] as const;
   const gas = 200_000n;
   const hashes = [
-    await wallet.sendTransaction({ to: PAYEE, type: "legacy" }),
+    // The wallet's own chain adds `acceptBefore`, for which a legacy transaction has no room.
+    await wallet.sendTransaction({ to: PAYEE, type: "legacy", chain: kestrel }),
     await wallet.sendTransaction({
       to: PAYEE,
       type: "eip2930",

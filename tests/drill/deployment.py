@@ -33,6 +33,8 @@ class Deployment(House):
         super().__init__(home / "deployment")
         self.approver = "--token-file approver.token"
         self.use_key: list[str] = []
+        # The account for fees and the approver's token, at each backup.
+        self.backed_up: dict[str, tuple[str, str]] = {}
 
     def local(self, *words: str) -> str:
         """Runs a command that names files, and no cluster."""
@@ -55,11 +57,17 @@ class Deployment(House):
     def config(self, node: Any) -> Path:
         return self.folder / str(node["config"])
 
-    def amend(self, line: str) -> None:
+    def approved(self, line: str, approver: str) -> Any:
         done = self.json(f"operator {line}")
         if done.get("state") == "pending":
-            done = self.json(f"operator approve {done['id']} {self.approver}")["result"]
-        first = done["blockNumber"]
+            return self.json(f"operator approve {done['id']} {approver}")["result"]
+        return done
+
+    def fee_account(self) -> str:
+        return str(self.rpc("eth_getBlockByNumber", "latest", False)["miner"])
+
+    def amend(self, line: str) -> None:
+        first = self.approved(line, self.approver)["blockNumber"]
         wait_for("its block", lambda: self.rpc("eth_getBlockByNumber", first, False))
 
     def replace_banks_tokens(self) -> Path:
@@ -122,9 +130,11 @@ class Deployment(House):
 
     def back_up(self, name: str) -> str:
         self.run(f"backup {shlex.quote(name)}")
+        self.backed_up[name] = (self.fee_account(), self.approver)
         return name
 
     def restore(self, backup: str) -> None:
+        fees, (old_fees, approver) = self.fee_account(), self.backed_up[backup]
         self.kill_all()
         for node in self.cluster["nodes"]:
             if node["role"] in ("log", "ledger"):
@@ -133,4 +143,6 @@ class Deployment(House):
                 self.local("restore", str(self.folder / backup), "--config", str(self.config(node)))
         self.start_all()
         self.insist(*self.use_key)
+        if fees != old_fees:
+            self.approved(f"rotate-key fees --address {fees}", approver)
         self.insist("operator", "reopen", "--confirm-end", "--without-archive", "--cluster", ".")

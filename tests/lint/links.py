@@ -13,7 +13,7 @@ FENCED = re.compile(r"^ *```.*?^ *```$", re.MULTILINE | re.DOTALL)
 CODE = re.compile(r"`[^`\n]*`")
 LINK = re.compile(r"\]\(([^)\s]+)\)")
 HEADING = re.compile(r"^#+ (.*)", re.MULTILINE)
-NAMED_PAGE = r"\b(docs|journal)/[a-z0-9-]+\.md(#[a-z0-9_-]+)?"
+NAMED_PAGE = r"\b(docs|journal|journal/bugs)/[a-z0-9-]+\.md(#[a-z0-9_-]+)?"
 
 
 def git(*args: str) -> list[str]:

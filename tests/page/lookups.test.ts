@@ -2,14 +2,14 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { type Hex, parseEther } from "viem";
+import { type Hex, parseEther, toHex } from "viem";
 import { MISSING_ALLOCATION, PAYEE, forwarder, initcode } from "../clients/fixtures.ts";
 import { eventually, startDevnet } from "../devnet.ts";
 import { openTab, walletAt } from "./tab.ts";
 
 const net = await startDevnet({ rpcs: "1", "block-time": "50ms", "proof-latency": "100ms" });
 const { wallet, withdraw, deploy } = walletAt(net.url);
-const { page, sees, search } = await openTab();
+const { page, sees, search, textOf } = await openTab();
 await page.goto(net.url);
 
 const relay = await deploy(initcode(forwarder(PAYEE)));
@@ -48,4 +48,32 @@ test("a block is found by its number or its hash, and one that is yet to come is
   await sees("story", "No block with this number");
   await search(blockHash);
   await sees("story", `Block ${blockNumber.toLocaleString("en")}finalized`);
+});
+
+test("a final transaction links to its block, which lists what it refused", async () => {
+  const { blockNumber, blockHash } = await wallet.getTransactionReceipt({ hash: refused });
+  await search(refused);
+  await page.getByRole("link", { name: blockNumber.toLocaleString("en"), exact: true }).click();
+  await sees("story", RegExp(`${blockHash}.*Refused.*${refused.slice(0, 8)}.*allocation_missing`));
+});
+
+test("a wallet's rows have their blocks' times", async () => {
+  const { blockNumber } = await wallet.getTransactionReceipt({ hash: hashes[24] });
+  const { timestamp } = await wallet.getBlock({ blockNumber });
+  const time = new Date(1000 * Number(timestamp)).toISOString().slice(11, 19);
+  await search(PAYEE);
+  await sees("story", RegExp(`${time} UTC[^U]*In[^U]*25 coins`));
+});
+
+test("nothing about a reverted withdrawal reads as paid", async () => {
+  const allocation = await net.allocate("10");
+  const { hash } = await withdraw(allocation, "bank-02", undefined, 30_000n);
+  await search(hash);
+  await sees("story", /Withdrawal\s*reverted.*Revert made final/);
+  assert.doesNotMatch(await textOf("story"), /Committed|Paid/);
+});
+
+test("a search that finds nothing says what to try", async () => {
+  await search(toHex(1, { size: 32 }));
+  await sees("story", /Check the digits.*rejected.*reference.*claimed/);
 });

@@ -55,7 +55,10 @@ test("there is no verdict before the first roll call", () =>
 
 test("nobody is said to stand in while nothing commits", () =>
   withOverview(
-    (it) => (it.health = { nodes: [], round: 1, missing: ["elm"], stoodInFor: ["elm"] }),
+    (it) => {
+      const health = { nodes: [], round: 1, missing: ["elm"], stoodInFor: ["elm"] };
+      Object.assign(it, { health, waitingFor: "elm" });
+    },
     async () => {
       await sees("verdict", /Stalled\s*Waiting for elm/);
       assert.doesNotMatch(await textOf("verdict"), /Deputies/);

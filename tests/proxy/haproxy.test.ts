@@ -42,7 +42,7 @@ notice_seconds = 3
 const proxy = await startHaproxy(net.dir, net.cluster.rpc, IS_HTTP2, "30s");
 
 /** One payment on a connection of its own. viem may repeat nothing, so that no failed call is hidden. */
-async function pay(number: number, through = proxy) {
+async function pay(number: number, through = proxy, onSent = () => {}) {
   const { agent, fetchFn } = through.stranger(number);
   const options = { fetchFn, retryCount: 0, timeout: PATIENCE_MS };
   const transport = http(`${through.url}/wallet`, options);
@@ -50,6 +50,7 @@ async function pay(number: number, through = proxy) {
   const wallet = createWalletClient({ account, chain: kestrel, transport }).extend(publicActions);
   try {
     const hash = await wallet.sendTransaction({ to: PAYEE, value: 1n });
+    onSent();
     assert.equal((await wallet.waitForTransactionReceipt({ hash })).status, "success");
   } finally {
     agent.destroy();
@@ -106,11 +107,13 @@ test("a wallet that gives up on its calls fails nobody who waits", async () => {
   const calls = async () => (await proxy.nodes()).reduce((sum, node) => sum + node.calls, 0);
   const { payments } = await net.whilePaused("prover", async () => {
     const payments = [];
+    let sent = 0;
     for (let number = 0; number < 8; number++) {
-      payments.push(pay(number));
+      payments.push(pay(number, proxy, () => void sent++));
       await sleep(50);
     }
-    await eventually("their calls", async () => (await calls()) >= 8);
+    // Until a payment has been sent, the call that it has under way is not its wait.
+    await eventually("their calls", async () => sent === 8 && (await calls()) >= 8);
     await net.whilePaused("rpc", async () => {
       const { ask } = proxy.stranger(WALLETS);
       const body = JSON.stringify(request("eth_blockNumber"));

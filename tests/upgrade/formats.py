@@ -22,16 +22,7 @@ STORED = re.compile(
 # No node uses their types, but some have the names of types that nodes do use.
 BENCH = ("bench", "verdict", "workload")
 # What differs from the last release on purpose. Empty this when the formats are recorded.
-EXCUSED = {
-    # The lease replaces these calls. An old replica that gets no answer waits for the archive.
-    *("/retention/ConfirmEpoch", "/retention/LookUp"),
-    *("retention::ConfirmEpoch", "retention::Finding", "retention::LookUp"),
-    # A review reads the record of refusals instead, and needs every node upgraded.
-    *("/rpc/ReportRefused", "protocol::ReportRefused", "protocol::Search"),
-    *("protocol::Search_Done", "protocol::Search_Going"),
-    # A field of each has become an enum, which travels as the same string.
-    *("rpc::Rejection", "rpc::Verdict"),
-}
+EXCUSED: set[str] = set()
 ATTRIBUTE = r"#\[[^\[\]]*\]\s*"
 ITEM = re.compile(
     rf"(?P<attributes>(?:{ATTRIBUTE})*)(?:pub(?:\(\w+\))? )?"
@@ -165,8 +156,8 @@ def main() -> None:
         RECORD.write_text("{\n" + ",\n".join(lines) + "\n}\n")
     elif found := list(breaks(json.loads(RECORD.read_text()), now)):
         sys.exit(
-            "\n".join(found) + "\nSee docs/formats.md. If no byte changes, or no release has that "
-            "format yet, run `python3 tests/upgrade/formats.py --record`."
+            "\n".join(found) + "\nSee docs/contributing.md. If no byte changes, or no release has "
+            "that format yet, run `python3 tests/upgrade/formats.py --record`."
         )
 
 

@@ -1,7 +1,7 @@
 """Copies this checkout's crates to a folder, and turns the copy into a stand-in for the next release.
 
-It follows docs/formats.md to add a protocol version with a rule, a Raft command and a stored row,
-and a field to three messages. Each edit names a type or a function and not a line, so that it
+It follows docs/contributing.md to add a protocol version with a rule, a Raft command and a stored
+row, and a field to three messages. Each edit names a type or a function and not a line, so that it
 outlasts changes around it. Files that come out as they were keep their times, and are not rebuilt.
 """
 

@@ -16,15 +16,20 @@ from kestrel_client.errors import (
     OlderHistory,
 )
 from kestrel_client.folder import FolderStore
+from kestrel_client.incoming import Batch, Received
+from kestrel_client.nonces import Store, StoreIsBehind
 from kestrel_client.outcomes import Outcome
-from kestrel_client.payer import IdReused, Payer, Store
-from kestrel_client.provider import KestrelProvider
+from kestrel_client.payer import IdReused, Payer
+from kestrel_client.provider import KestrelProvider, kestrel_wallet
+from kestrel_client.reasons import Reason, RefusalReason, RejectionReason
 from kestrel_client.sends import PAYMENT_ID_GAS, payment_id
+from kestrel_client.tokens import Viewer
 
 __all__ = [
     "ACCEPT_BEFORE_GAS",
     "PAYMENT_ID_GAS",
     "AlreadyAccepted",
+    "Batch",
     "Connection",
     "FolderStore",
     "IdReused",
@@ -37,9 +42,16 @@ __all__ = [
     "OlderHistory",
     "Outcome",
     "Payer",
+    "Reason",
+    "Received",
+    "RefusalReason",
+    "RejectionReason",
     "Settlement",
     "Store",
+    "StoreIsBehind",
+    "Viewer",
     "accept_before",
+    "kestrel_wallet",
     "payment_id",
     "with_deadline",
 ]

@@ -3,7 +3,7 @@
 import math
 import secrets
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -11,8 +11,10 @@ from kestrel_client.deadlines import Settlement, settle
 from kestrel_client.endpoints import Call, Endpoints
 from kestrel_client.errors import Code, NodeError
 from kestrel_client.filters import Filter
+from kestrel_client.incoming import Batch, incoming
 from kestrel_client.outcomes import Outcome, outcome
 from kestrel_client.sends import Sends, hash_of
+from kestrel_client.tokens import Tokens, Viewer
 
 MOST_FILTERS = 10_000
 # A receipt is final. The others say for themselves that the node cannot tell, with `unknown` and
@@ -30,6 +32,11 @@ def as_hex(value: bytes | str) -> str:
     return value if isinstance(value, str) else f"0x{bytes(value).hex()}"
 
 
+def is_part_fill(fill: Any) -> bool:
+    """At `/wallet`, a node with no room gives the prices alone."""
+    return bool(fill and fill.get("overloaded"))
+
+
 class Connection:
     """Calls a chain's rpc nodes, and repeats each call whose reply is lost, stale or in doubt.
 
@@ -40,6 +47,9 @@ class Connection:
     :param timeout_s: How long an attempt may stay silent. The default outlasts a held receipt.
     :param accept_stale: Take replies marked stale, so that calls go on while Harrowgate is away.
     :param headers: Sent with every request.
+    :param viewer: Signs the tokens for a private chain, once a node asks for one.
+    :param chain_id: The only chain for which tokens are signed. By default a node names it.
+    :param token_life_s: How long each token lasts.
     """
 
     def __init__(
@@ -50,19 +60,25 @@ class Connection:
         timeout_s: float = 35,
         accept_stale: bool = False,
         headers: Mapping[str, str] | None = None,
+        viewer: Viewer | None = None,
+        chain_id: int | None = None,
+        token_life_s: float = 3_600,
     ) -> None:
         urls = [urls] if isinstance(urls, str) else urls
-        self._endpoints = Endpoints(urls, patience_s, timeout_s, accept_stale, headers or {})
+        tokens = Tokens(viewer, token_life_s) if viewer else None
+        self._endpoints = Endpoints(
+            urls, patience_s, timeout_s, accept_stale, headers or {}, tokens, chain_id
+        )
         self._sends = Sends(self._endpoints)
         self._filters: dict[str, Filter] = {}
 
-    def deliver(self, signed: bytes | str) -> str:
+    def deliver(self, signed: bytes | str, *, timeout_s: float = math.inf) -> str:
         """Sends a transaction until it is accepted, by this call or before, and gives its hash.
 
         So it is safe to repeat, after a crash too, if no other payment has these bytes: see
         `payment_id`. Raises `NodeError` if it is rejected, and `InDoubt` with no clear answer.
         """
-        return self._sends.deliver(as_hex(signed))
+        return self._sends.deliver(as_hex(signed), time.monotonic() + timeout_s)
 
     def outcome(self, tx_hash: bytes | str, *, timeout_s: float = math.inf) -> Outcome:
         """Waits until a transaction is final. Giving up settles nothing, so by default it never does.
@@ -83,9 +99,32 @@ class Connection:
             self._sends.unanswered.add(hash_of(as_hex(signed)))
         return settle(self._endpoints, self._sends, as_hex(signed), time.monotonic() + timeout_s)
 
-    def request(self, method: str, params: Any = ()) -> Any:
+    def incoming(
+        self,
+        *,
+        address: str | None = None,
+        bank: str | None = None,
+        cursor: str | None = None,
+        from_block: int | None = None,
+        tokens: Iterable[str] = (),
+    ) -> Iterator[Batch]:
+        """Gives each final payment to a wallet, or to a bank's wallets, once and in order.
+
+        It goes on after the batch that had `cursor`, so after any error start again from the last.
+        Any contract can log a transfer, so only `tokens` count, besides the coin. Raises `NodeError`
+        if a restore has undone what the cursor follows.
+        """
+        query = {"address": address, "bank": bank, "cursor": cursor, "fromBlock": from_block}
+        given = {name: it for name, it in query.items() if it is not None}
+        return incoming(self._endpoints, given, tokens)
+
+    def token(self) -> str:
+        """The `viewer`'s token, with at least half of its life left, as for a WebSocket."""
+        return self._endpoints.token(math.inf)
+
+    def request(self, method: str, params: Any = (), *, timeout_s: float = math.inf) -> Any:
         """Makes any call of JSON-RPC. `params` and the result are plain JSON."""
-        call = Call(method, params)
+        call = Call(method, params, until=time.monotonic() + timeout_s)
         first, second, *_ = (
             (*params, None, None) if isinstance(params, list | tuple) else [None] * 2
         )
@@ -95,6 +134,8 @@ class Connection:
                 return self._sends.send(call, first)
             case "eth_sendRawTransactionSync":
                 return self._sends.send_and_wait(call, first, second)
+            case "eth_fillTransaction":
+                call = replace(call, is_turned_away=is_part_fill)
             case "eth_newFilter":
                 return self._install(dict(first or {}))
             case "eth_newBlockFilter":
@@ -105,7 +146,7 @@ class Connection:
                 # A filter of pending transactions has no cursor to keep, so it lives at the node.
                 call = replace(call, is_once=True, may_be_stale=lambda _: True)
             case "eth_getFilterLogs" if own and own.criteria is not None:
-                call = Call("eth_getLogs", [own.criteria])
+                call = replace(call, method="eth_getLogs", params=[own.criteria])
             case "eth_uninstallFilter" if own:
                 return self._filters.pop(str(first), None) is not None
             case "eth_uninstallFilter":

@@ -10,6 +10,7 @@ from web3 import Web3
 from kestrel_client.endpoints import Call, Endpoints
 from kestrel_client.errors import Code, InDoubt, KestrelError, NoAnswer, NodeError
 from kestrel_client.outcomes import POLL_S
+from kestrel_client.reasons import Reason
 from kestrel_client.sends import Sends, hash_of
 
 PREFIX = "0xacce97ed" + "0" * 20
@@ -35,8 +36,8 @@ def with_deadline(transaction: Mapping[str, Any], within_s: float = ACCEPT_WITHI
     if any(it["address"].lower().startswith(PREFIX) and not it["storageKeys"] for it in entries):
         return dict(transaction)
     limited = {**transaction, "accessList": entries + accept_before(time.time() + within_s)}
-    if "gas" in limited:
-        limited["gas"] += ACCEPT_BEFORE_GAS
+    if gas := limited.get("gas"):
+        limited["gas"] = int(str(gas), 0) + ACCEPT_BEFORE_GAS
     return limited
 
 
@@ -44,12 +45,15 @@ def with_deadline(transaction: Mapping[str, Any], within_s: float = ACCEPT_WITHI
 class Settlement:
     """After `unknown`, settle the same bytes again. The other two verdicts are for good."""
 
-    hash: str
+    # A `Payer` has none for a payment that it never signed.
+    hash: str | None
     verdict: Literal["paid", "not paid", "unknown"]
     # Where it is paid.
     block_number: int | None = None
     # Why it is not paid.
-    reason: str | None = None
+    reason: Reason | None = None
+    # Why nodes turned it away, if they did so until it had expired.
+    rejection: Reason | None = None
     # Why it is unknown.
     cause: Exception | None = None
 
@@ -58,6 +62,7 @@ def settle(endpoints: Endpoints, sends: Sends, signed: str, until: float) -> Set
     tx_hash, is_accepted = hash_of(signed), False
     poll = Call("kestrel_getTransactionStatus", [tx_hash], until=until, may_be_stale=bool)
     cause: Exception = TimeoutError(f"{tx_hash} is not final yet")
+    rejection = None
     while time.monotonic() < until:
         try:
             if not is_accepted:
@@ -70,15 +75,19 @@ def settle(endpoints: Endpoints, sends: Sends, signed: str, until: float) -> Set
                 return settlement
         except (InDoubt, NoAnswer) as error:
             cause = error
+            if isinstance(error.__cause__, NodeError):
+                rejection = error.__cause__.reason
         except KestrelError as error:
             if isinstance(error, NodeError) and error.code == Code.REJECTED and not is_accepted:
-                return Settlement(tx_hash, "not paid", reason=error.reason or error.message)
+                reason = error.reason or "invalid_transaction"
+                rejection = rejection if reason == "expired" else None
+                return Settlement(tx_hash, "not paid", reason=reason, rejection=rejection)
             return Settlement(tx_hash, "unknown", cause=error)
         time.sleep(max(min(POLL_S, until - time.monotonic()), 0))
     return Settlement(tx_hash, "unknown", cause=cause)
 
 
-def settlement_of(tx_hash: str, status: Mapping[str, str]) -> Settlement | None:
+def settlement_of(tx_hash: str, status: Mapping[str, Any]) -> Settlement | None:
     match status["status"]:
         case "finalized" if status["result"] == "success":
             return Settlement(tx_hash, "paid", block_number=int(status["blockNumber"], 16))

@@ -13,11 +13,14 @@ import requests
 from urllib3.exceptions import ConnectTimeoutError
 
 from kestrel_client.errors import Code, NoAnswer, NodeError, OlderHistory
+from kestrel_client.tokens import TOKEN_HEADER, Tokens
 
 FIRST_PAUSE_S = 0.1
 LONGEST_PAUSE_S = 2.0
 # After these, no call of the request has run.
 TURNED_AWAY = (408, 429)
+# It needs no token.
+CHAIN_ID = "eth_chainId"
 
 
 @dataclass(frozen=True)
@@ -32,6 +35,8 @@ class Call:
     is_once: bool = False
     # Whether the result is of use even if it is true only of an earlier block.
     may_be_stale: Callable[[Any], bool] = lambda _: False
+    # Whether the result only says that the node has no room for the call.
+    is_turned_away: Callable[[Any], bool] = lambda _: False
     # Hears of each attempt that has left, and that no node has answered.
     on_unanswered: Callable[[], object] = lambda: None
 
@@ -55,6 +60,8 @@ class Failure:
     fate: Literal["not run", "may have run", "unanswered"] = "may have run"
     can_pass: bool = True
     raises: type[NoAnswer | OlderHistory] = NoAnswer
+    # The node took no token of this call's. Another node's clock may be right, or another token's.
+    unauthenticated: NodeError | None = None
 
 
 class Endpoints:
@@ -65,6 +72,8 @@ class Endpoints:
         timeout_s: float,
         accept_stale: bool,
         headers: Mapping[str, str],
+        tokens: Tokens | None,
+        chain_id: int | None,
     ) -> None:
         if not urls:
             raise ValueError("give at least one URL")
@@ -79,27 +88,42 @@ class Endpoints:
         self.headers = {name: value.strip() for name, value in headers.items()}
         self.urls, self.patience_s, self.timeout_s = tuple(urls), patience_s, timeout_s
         self.accept_stale = accept_stale
+        self.tokens, self.chain_id, self.is_private = tokens, chain_id, False
         # Calls stay at one URL until it fails.
         self.current = 0
         # The highest seen. A node with a lower one may give what was undone.
         self.recovery = 0
         self.lock, self.own = threading.Lock(), threading.local()
 
+    def token(self, until: float) -> str:
+        if not self.tokens:
+            raise TypeError("this connection has no `viewer` to sign a token")
+        if self.chain_id is None:
+            self.chain_id = int(self.ask(Call(CHAIN_ID, until=until)).result, 16)
+        return self.tokens.current(self.chain_id)
+
     def exchange(self, call: Call) -> Answer:
         """Gives a result or a definite error. Raises `NoAnswer` once its patience is spent."""
         deadline = min(call.until, time.monotonic() + (0 if call.is_once else self.patience_s))
-        may_have_run, attempts, pause_s = False, 0, FIRST_PAUSE_S
+        may_have_run, may_renew, attempts, pause_s = False, True, 0, FIRST_PAUSE_S
         while True:
             index = self.current
-            reply = self.attempt(self.urls[index], call)
+            token = self.token(call.until) if self.is_private and call.method != CHAIN_ID else None
+            reply = self.attempt(self.urls[index], call, token)
             if isinstance(reply, Answer):
                 return replace(reply, may_have_run=may_have_run)
+            if reply.unauthenticated and self.tokens and may_renew:
+                self.tokens.drop(token)
+                self.is_private, may_renew = True, False
+                continue
             if reply.fate == "unanswered":
                 call.on_unanswered()
             may_have_run, attempts = may_have_run or reply.fate != "not run", attempts + 1
             self.current = (index + 1) % len(self.urls)
             left_s = deadline - time.monotonic()
             if left_s <= 0 or (not reply.can_pass and attempts >= len(self.urls)):
+                if reply.unauthenticated:
+                    return Answer(None, reply.unauthenticated, self.recovery, may_have_run)
                 # The rest of a URL may hold a key.
                 last = f"{urlsplit(self.urls[index]).netloc}: {reply.why}"
                 raise reply.raises(
@@ -116,22 +140,23 @@ class Endpoints:
             raise answer.error
         return answer
 
-    def attempt(self, url: str, call: Call) -> Answer | Failure:
+    def attempt(self, url: str, call: Call, token: str | None) -> Answer | Failure:
         # A session is not safe to share between threads.
         if not hasattr(self.own, "session"):
             self.own.session = requests.Session()
         body = {"jsonrpc": "2.0", "id": 1, "method": call.method, "params": call.params}
         timeout_s = min(self.timeout_s + call.held_s, max(call.until - time.monotonic(), 0.001))
+        headers = self.headers | ({TOKEN_HEADER: token} if token else {})
         try:
-            response = self.own.session.post(
-                url, json=body, headers=self.headers, timeout=timeout_s
-            )
+            response = self.own.session.post(url, json=body, headers=headers, timeout=timeout_s)
         except requests.RequestException as error:
             why = (
                 "no reply in time" if isinstance(error, requests.Timeout) else type(error).__name__
             )
             return Failure(why, "not run" if had_no_connection(error) else "unanswered")
         reply, status = parse(response), response.status_code
+        if reply and reply.error and reply.error.reason == "unauthenticated":
+            return Failure(reply.error.message, "not run", False, unauthenticated=reply.error)
         if not response.ok:
             is_turned_away = status in TURNED_AWAY
             why = f"HTTP {status} {(reply and reply.error) or ''}".strip()
@@ -141,6 +166,8 @@ class Endpoints:
             return Failure("the reply is not JSON-RPC", "unanswered")
         if reply.error and (unclear := failure_of(reply.error)):
             return unclear
+        if call.is_turned_away(reply.result):
+            return Failure("it is overloaded", "not run")
 
         with self.lock:
             recovery = int(response.headers.get("Kestrel-Recovery", self.recovery))

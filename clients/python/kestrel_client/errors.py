@@ -5,11 +5,15 @@ from typing import Any
 
 from web3.exceptions import Web3Exception
 
+from kestrel_client.reasons import Reason
+
 
 class Code(IntEnum):
     """The codes of Kestrel's JSON-RPC on which this package acts."""
 
+    REVERTED = 3
     NOT_FINAL_YET = 4
+    FAILED = -32000
     NOT_FOUND = -32001
     CANNOT_TELL = -32002
     REJECTED = -32003
@@ -31,7 +35,7 @@ class NodeError(KestrelError):
         self.code, self.message, self.data = int(code), message, data
 
     @property
-    def reason(self) -> str | None:
+    def reason(self) -> Reason | None:
         """Why a send was rejected, such as `nonce_pending`."""
         return self.data.get("reason") if isinstance(self.data, dict) else None
 

@@ -7,6 +7,7 @@ from typing import Literal
 
 from kestrel_client.endpoints import Call, Endpoints
 from kestrel_client.errors import NoAnswer, NotAccepted
+from kestrel_client.reasons import RefusalReason
 
 # The pause between two calls for a receipt. At `/wallet` the node holds each call instead.
 POLL_S = 0.5
@@ -20,7 +21,7 @@ class Outcome:
     block_number: int
     status: Literal["success", "reverted", "refused"]
     # Why it was refused.
-    reason: str | None = None
+    reason: RefusalReason | None = None
 
 
 def receipt_call(tx_hash: str, until: float) -> Call:

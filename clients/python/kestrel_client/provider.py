@@ -3,10 +3,14 @@
 import json
 from typing import Any, cast
 
+from eth_account.signers.local import LocalAccount
+from web3 import Web3
+from web3.middleware import SignAndSendRawMiddlewareBuilder, Web3Middleware
 from web3.providers import JSONBaseProvider
 from web3.types import RPCEndpoint, RPCResponse
 
 from kestrel_client.connection import Connection
+from kestrel_client.deadlines import with_deadline
 from kestrel_client.errors import NodeError
 
 
@@ -32,3 +36,22 @@ class KestrelProvider(JSONBaseProvider):
     def make_batch_request(self, requests: list[tuple[RPCEndpoint, Any]]) -> list[RPCResponse]:
         """Each call has its own attempts, so they go one after another."""
         return [self.make_request(method, params) for method, params in requests]
+
+
+class Deadlines(Web3Middleware):
+    def request_processor(self, method: RPCEndpoint, params: Any) -> Any:
+        return method, [with_deadline(params[0])] if method == "eth_sendTransaction" else params
+
+
+def kestrel_wallet(account: LocalAccount, target: Connection | str) -> Web3:
+    """A client that signs for `account`, with all that this package adds.
+
+    That is its provider, `accept_before` in each transaction and, if it is given a URL, the
+    account's tokens for a private chain.
+    """
+    connection = Connection(target, viewer=account) if isinstance(target, str) else target
+    w3 = Web3(KestrelProvider(connection))
+    w3.middleware_onion.inject(SignAndSendRawMiddlewareBuilder.build(account), layer=0)
+    w3.middleware_onion.add(Deadlines)
+    w3.eth.default_account = account.address
+    return w3

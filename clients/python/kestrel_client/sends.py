@@ -17,6 +17,7 @@ from web3.constants import ADDRESS_ZERO
 from kestrel_client.endpoints import Answer, Call, Endpoints
 from kestrel_client.errors import AlreadyAccepted, Code, InDoubt, KestrelError, NodeError
 from kestrel_client.outcomes import POLL_S, receipt_call
+from kestrel_client.reasons import LASTING
 
 # How many hashes of each kind a connection remembers.
 REMEMBERED = 65_536
@@ -25,12 +26,6 @@ USUAL_SYNC_MS, LONGEST_SYNC_MS = 8_000, 55_000
 # What `payment_id` adds to a transaction's gas. An estimate includes it.
 PAYMENT_ID_GAS = 4_300
 ACCEPTED = (Code.DOUBT_OR_REPEAT, Code.NOT_FINAL_YET)
-# The rejections that hold for a copy too, however late it arrives.
-LASTING = re.compile(
-    "refused|nonce_too_low|undecodable|blob|unknown_type|unprotected|wrong_chain|tip_above_max_fee|"
-    "no_authorization|max_nonce|bad_signature|below_base_fee|intrinsic_gas|initcode_size|"
-    "authorization_parity|expired"
-)
 
 
 def payment_id() -> Any:
@@ -136,7 +131,7 @@ class Sends:
         if not error or error.code in ACCEPTED:
             return tx_hash, answer
         if error.code == Code.REJECTED:
-            is_in_doubt = tx_hash in self.unanswered and not LASTING.fullmatch(error.reason or "")
+            is_in_doubt = tx_hash in self.unanswered and error.reason not in LASTING
         else:
             # Any other error is about this attempt alone.
             is_in_doubt = answer.may_have_run

@@ -2,14 +2,16 @@ import { type Settlement, type Settling, settle } from "./deadlines.ts";
 import { type Call, Endpoints, type Options } from "./endpoints.ts";
 import { Code, type Hex, NodeError } from "./errors.ts";
 import { type Criteria, Filter } from "./filters.ts";
+import { type Batch, type Payee, incoming } from "./incoming.ts";
 import { type Outcome, isReceipt, outcome } from "./outcomes.ts";
 import { Sends, randomHex } from "./sends.ts";
+import { type Stoppable, within } from "./waits.ts";
 
 const MOST_FILTERS = 10_000;
 
-interface Stoppable {
-  signal?: AbortSignal;
-}
+/** At `/wallet`, a node with no room gives the prices alone. */
+const isPartFill = (fill: unknown) =>
+  Boolean((fill as { overloaded?: boolean } | null)?.overloaded);
 
 /**
  * An EIP-1193 provider for a chain's rpc nodes. It repeats each call whose reply is lost, stale or
@@ -55,7 +57,24 @@ export class Connection {
    * verdict is `unknown`. Like `deliver`, it is safe to repeat.
    */
   settle(signed: string, options: Settling = {}): Promise<Settlement> {
-    return settle(this.#endpoints, this.#sends, signed as Hex, options);
+    return within(options, (signal) =>
+      settle(this.#endpoints, this.#sends, signed as Hex, signal, options.isResumed),
+    );
+  }
+
+  /**
+   * Gives each final payment to a wallet, or to a bank's wallets, once and in order. After any error,
+   * start again from the last cursor.
+   *
+   * @throws {NodeError} if a restore has undone what the cursor follows.
+   */
+  incoming(payee: Payee, { signal }: Stoppable = {}): AsyncGenerator<Batch, never> {
+    return incoming(this.#endpoints, payee, signal);
+  }
+
+  /** The `viewer`'s token, with at least half of its life left, for a WebSocket or another program. */
+  token({ signal }: Stoppable = {}): Promise<string> {
+    return this.#endpoints.token(signal);
   }
 
   /** Makes any call of JSON-RPC. */
@@ -73,6 +92,8 @@ export class Connection {
         return this.#sends.send(call, first);
       case "eth_sendRawTransactionSync":
         return this.#sends.sendAndWait(call, first, second);
+      case "eth_fillTransaction":
+        return ask({ isTurnedAway: isPartFill });
       case "eth_newFilter":
         return this.#install(first ?? {}, signal);
       case "eth_newBlockFilter":
@@ -110,5 +131,5 @@ export class Connection {
 }
 
 /** Each adapter takes a connection, or else makes one with the defaults. */
-export const connectionTo = (target: Connection | string) =>
-  typeof target === "string" ? new Connection(target) : target;
+export const connectionTo = (target: Connection | string, options?: Options) =>
+  typeof target === "string" ? new Connection(target, options) : target;

@@ -1,9 +1,11 @@
 // Gives a payment a definite end: a signed limit on its acceptance, and a wait for its fate.
 
-import { type Endpoints, anyOf, sleep } from "./endpoints.ts";
+import type { Endpoints } from "./endpoints.ts";
 import { Code, type Hex, InDoubt, KestrelError, NoAnswer, NodeError } from "./errors.ts";
 import { POLL_MS } from "./outcomes.ts";
+import type { Reason } from "./reasons.ts";
 import { type Sends, hashOf } from "./sends.ts";
+import { type Limited, sleep } from "./waits.ts";
 
 const PREFIX = `0xacce97ed${"0".repeat(20)}` as const;
 /** It leaves room for a wallet's clock that is slow, and for several attempts. */
@@ -33,18 +35,27 @@ export function missingLimit(accessList: readonly Entry[], isLegacy: boolean, wi
   return { entries: acceptBefore(Date.now() + withinMs), gas: ACCEPT_BEFORE_GAS };
 }
 
-/** After `unknown`, settle the same bytes again. The other two are for good. */
-export type Settlement = { hash: Hex } & (
-  | { verdict: "paid"; blockNumber: bigint }
-  | { verdict: "not paid"; reason: string }
-  | { verdict: "unknown"; cause: Error }
-);
+export interface Paid {
+  verdict: "paid";
+  blockNumber: bigint;
+}
 
-export interface Settling {
-  /** Ends the wait, with `unknown`. */
-  signal?: AbortSignal;
-  /** How long to wait. The default is 120,000. */
-  timeoutMs?: number;
+export interface NotPaid {
+  verdict: "not paid";
+  reason: Reason;
+  /** Why nodes turned it away, if they did so until it had expired. */
+  rejection?: Reason;
+}
+
+export interface Unknown {
+  verdict: "unknown";
+  cause: Error;
+}
+
+/** After `unknown`, settle the same bytes again. The other two are for good. */
+export type Settlement = { hash: Hex } & (Paid | NotPaid | Unknown);
+
+export interface Settling extends Limited {
   /** Whether another connection may have sent these bytes, as before a crash. */
   isResumed?: boolean;
 }
@@ -52,7 +63,7 @@ export interface Settling {
 interface Status {
   status: string;
   result?: string;
-  reason?: string;
+  reason?: Reason;
   blockNumber?: Hex;
 }
 
@@ -60,17 +71,16 @@ export async function settle(
   endpoints: Endpoints,
   sends: Sends,
   signed: Hex,
-  { signal: given, timeoutMs = 120_000, isResumed }: Settling,
+  signal: AbortSignal,
+  isResumed = false,
 ): Promise<Settlement> {
   const hash = hashOf(signed);
-  const timeUp = AbortSignal.timeout(timeoutMs);
-  const signal = anyOf(timeUp, given);
   if (isResumed) sends.noteUnanswered(hash);
   const poll = { method: "kestrel_getTransactionStatus", params: [hash], mayBeStale: Boolean };
   let cause = new Error(`${hash} is not final yet`);
   let isAccepted = false;
-  // This names `timeUp`, since Node.js collects a timeout that only `AbortSignal.any` refers to.
-  for (; !timeUp.aborted && !signal.aborted; await sleep(POLL_MS, signal).catch(() => {})) {
+  let rejection: Reason | undefined;
+  for (; !signal.aborted; await sleep(POLL_MS, signal).catch(() => {})) {
     try {
       if (!isAccepted) await sends.deliver(signed, signal);
       isAccepted = true;
@@ -81,7 +91,12 @@ export async function settle(
       if (settlement) return settlement;
     } catch (error) {
       if (error instanceof NodeError && error.code === Code.rejected && !isAccepted) {
-        return { hash, verdict: "not paid", reason: error.reason ?? error.message };
+        const reason = error.reason ?? "invalid_transaction";
+        const why = reason === "expired" && rejection ? { reason, rejection } : { reason };
+        return { hash, verdict: "not paid", ...why };
+      }
+      if (error instanceof InDoubt && error.cause instanceof NodeError) {
+        rejection = error.cause.reason;
       }
       if (!signal.aborted && !(error instanceof KestrelError)) throw error;
       if (error instanceof KestrelError) cause = error;

@@ -1,6 +1,8 @@
 // Repeats one call until some node gives a clear answer.
 
 import { Code, NoAnswer, NodeError, OlderHistory } from "./errors.ts";
+import { LONGEST_TOKEN_LIFE_MS, TOKEN_HEADER, Tokens, type Viewer } from "./tokens.ts";
+import { anyOf, sleep } from "./waits.ts";
 
 export interface Options {
   /** No new attempt at a call starts after this long. The default is 120,000. */
@@ -11,6 +13,12 @@ export interface Options {
   acceptStale?: boolean;
   /** Sent with every request. */
   headers?: Record<string, string>;
+  /** Signs the tokens for a private chain, once a node asks for one. */
+  viewer?: Viewer;
+  /** The only chain for which tokens are signed. By default it is the one that a node names. */
+  chainId?: number;
+  /** How long each token lasts. The default is an hour. */
+  tokenLifeMs?: number;
 }
 
 export interface Call {
@@ -23,6 +31,8 @@ export interface Call {
   isOnce?: boolean;
   /** Whether the result is of use even if it is true only of an earlier block. */
   mayBeStale?: (result: unknown) => boolean;
+  /** Whether the result only says that the node has no room for the call. */
+  isTurnedAway?: (result: unknown) => boolean;
   /** Hears of each attempt that has left, and that no node has answered. */
   onUnanswered?: () => void;
 }
@@ -50,6 +60,15 @@ class Failure {
 
 class OfAnOlderHistory extends Failure {}
 
+/** Another node's clock may be right, or another token's. */
+class Unauthenticated extends Failure {
+  constructor(readonly error: NodeError) {
+    super(error.message, "not run", false);
+  }
+}
+
+/** It needs no token. */
+const CHAIN_ID = "eth_chainId";
 const FIRST_PAUSE_MS = 100;
 const LONGEST_PAUSE_MS = 2_000;
 /** After these, no call of the request has run. */
@@ -59,7 +78,12 @@ const NOT_CONNECTED = ["ECONNREFUSED", "ENOTFOUND", "EAI_AGAIN", "UND_ERR_CONNEC
 
 export class Endpoints {
   readonly urls: readonly string[];
-  readonly #options: Required<Options>;
+  readonly #options: Required<
+    Pick<Options, "patienceMs" | "timeoutMs" | "acceptStale" | "headers">
+  >;
+  readonly #tokens?: Tokens;
+  #chainId?: number;
+  #isPrivate = false;
   /** Calls stay at one URL until it fails. */
   #current = 0;
   /** The highest seen. A node with a lower one may give what was undone. */
@@ -67,9 +91,12 @@ export class Endpoints {
 
   constructor(urls: string | readonly string[], options: Options) {
     const { patienceMs = 120_000, timeoutMs = 35_000, acceptStale = false } = options;
+    const { viewer, chainId, tokenLifeMs = 3_600_000 } = options;
     const headers = Object.fromEntries(new Headers(options.headers));
     this.urls = [urls].flat();
     this.#options = { patienceMs, timeoutMs, acceptStale, headers };
+    this.#tokens = viewer && new Tokens(viewer, tokenLifeMs);
+    this.#chainId = chainId;
     if (this.urls.length === 0) throw new TypeError("give at least one URL");
     for (const { protocol, username } of this.urls.map((url) => new URL(url))) {
       if (!/^https?:$/.test(protocol)) throw new TypeError("a URL must start with http or https");
@@ -79,6 +106,15 @@ export class Endpoints {
     if (!Number.isInteger(timeoutMs) || timeoutMs < 1) {
       throw new RangeError("timeoutMs must be a positive integer");
     }
+    if (!(tokenLifeMs > 0 && tokenLifeMs <= LONGEST_TOKEN_LIFE_MS)) {
+      throw new RangeError("tokenLifeMs must be more than 0, and at most 23 hours");
+    }
+  }
+
+  async token(signal?: AbortSignal) {
+    if (!this.#tokens) throw new TypeError("this connection has no `viewer` to sign a token");
+    this.#chainId ??= Number((await this.ask({ method: CHAIN_ID, signal })).result);
+    return this.#tokens.current(this.#chainId, signal);
   }
 
   /** Gives a result or a definite error. Throws `NoAnswer` once its patience is spent. */
@@ -86,17 +122,26 @@ export class Endpoints {
     const { method, params = [], signal } = call;
     const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method, params });
     const deadline = performance.now() + (call.isOnce ? 0 : this.#options.patienceMs);
-    let mayHaveRun = false;
+    let [mayHaveRun, mayRenew] = [false, true];
     for (let attempts = 1; ; attempts++) {
       const index = this.#current;
-      const reply = await this.#attempt(this.urls[index], body, call);
+      const token = this.#isPrivate && method !== CHAIN_ID ? await this.token(signal) : undefined;
+      const reply = await this.#attempt(this.urls[index], body, call, token);
       if (!(reply instanceof Failure)) return { ...reply, mayHaveRun };
+      if (reply instanceof Unauthenticated && this.#tokens && mayRenew) {
+        if (token) this.#tokens.drop(token);
+        [this.#isPrivate, mayRenew, attempts] = [true, false, attempts - 1];
+        continue;
+      }
       if (reply.fate === "unanswered") call.onUnanswered?.();
       signal?.throwIfAborted();
       mayHaveRun ||= reply.fate !== "not run";
       this.#current = (index + 1) % this.urls.length;
       const leftMs = deadline - performance.now();
       if (leftMs <= 0 || (!reply.canPass && attempts >= this.urls.length)) {
+        if (reply instanceof Unauthenticated) {
+          return { error: reply.error, recovery: this.#recovery, mayHaveRun };
+        }
         // The rest of a URL may hold a key.
         const last = `${new URL(this.urls[index]).host}: ${reply.why}`;
         const Kind = reply instanceof OfAnOlderHistory ? OlderHistory : NoAnswer;
@@ -115,13 +160,17 @@ export class Endpoints {
     return { result: result as T, recovery };
   }
 
-  async #attempt(url: string, body: string, call: Call) {
+  async #attempt(url: string, body: string, call: Call, token?: string) {
     const timeout = AbortSignal.timeout(this.#options.timeoutMs + (call.heldMs ?? 0));
     let response, text;
     try {
       response = await fetch(url, {
         method: "POST",
-        headers: { ...this.#options.headers, "content-type": "application/json" },
+        headers: {
+          ...this.#options.headers,
+          ...(token && { [TOKEN_HEADER]: token }),
+          "content-type": "application/json",
+        },
         body,
         signal: anyOf(timeout, call.signal),
       });
@@ -134,6 +183,7 @@ export class Endpoints {
     }
     const { ok, status, headers } = response;
     const reply = parse(text);
+    if (reply?.error?.reason === "unauthenticated") return new Unauthenticated(reply.error);
     if (!ok) {
       const isTurnedAway = TURNED_AWAY.includes(status);
       const why = `HTTP ${status} ${reply?.error?.message ?? ""}`.trim();
@@ -146,6 +196,7 @@ export class Endpoints {
     if (!reply) return new Failure("the reply is not JSON-RPC", "unanswered");
     const unclear = reply.error && failureOf(reply.error);
     if (unclear) return unclear;
+    if (call.isTurnedAway?.(reply.result)) return new Failure("it is overloaded", "not run");
 
     const recovery = Number(headers.get("kestrel-recovery") ?? this.#recovery);
     if (!(recovery >= this.#recovery)) {
@@ -187,24 +238,3 @@ function failureOf({ code, message }: NodeError) {
       return !message.startsWith("already known") && notRunIf("in doubt: overloaded");
   }
 }
-
-/** Rejects as soon as `signal` is aborted. */
-export function sleep(ms: number, shared?: AbortSignal) {
-  // Node.js warns of a leak when one signal has over ten listeners.
-  const signal = anyOf(shared);
-  return new Promise<void>((resolve, reject) => {
-    signal.throwIfAborted();
-    const abort = () => {
-      clearTimeout(timer);
-      reject(signal.reason);
-    };
-    const timer = setTimeout(() => {
-      signal.removeEventListener("abort", abort);
-      resolve();
-    }, ms);
-    signal.addEventListener("abort", abort);
-  });
-}
-
-export const anyOf = (...signals: (AbortSignal | undefined)[]) =>
-  AbortSignal.any(signals.filter((signal) => signal !== undefined));

@@ -1,12 +1,17 @@
+import type { Reason } from "./reasons.ts";
+
 export type Hex = `0x${string}`;
 
 /** The codes of Kestrel's JSON-RPC on which this package acts. */
 export const Code = {
+  reverted: 3,
   notFinalYet: 4,
+  failed: -32000,
   notFound: -32001,
   cannotTell: -32002,
   rejected: -32003,
   busyOrLimit: -32005,
+  denied: -32007,
   doubtOrRepeat: -32010,
   badParameter: -32602,
   diskFault: -32603,
@@ -34,7 +39,7 @@ export class NodeError extends KestrelError implements ErrorObject {
 
   /** Why a send was rejected, such as `nonce_pending`. */
   get reason() {
-    return (this.data as { reason?: string } | undefined)?.reason;
+    return (this.data as { reason?: Reason } | undefined)?.reason;
   }
 
   toJSON(): ErrorObject {

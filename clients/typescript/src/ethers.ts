@@ -1,4 +1,5 @@
 import {
+  type BaseWallet,
   type JsonRpcApiProviderOptions,
   type JsonRpcError,
   type JsonRpcPayload,
@@ -20,14 +21,30 @@ import {
 } from "ethers";
 import { type Connection, connectionTo } from "./connection.ts";
 import { ACCEPT_WITHIN_MS, missingLimit } from "./deadlines.ts";
-import { anyOf, sleep } from "./endpoints.ts";
 import { type Hex, NoAnswer, NodeError } from "./errors.ts";
 import type { Account } from "./payer.ts";
 import { Poller, type Polls } from "./poller.ts";
+import type { Viewer } from "./tokens.ts";
+import { anyOf, sleep } from "./waits.ts";
 
-/** A wallet as the account of a `Payer`. */
-export const accountOf = (wallet: Signer & { address: string }): Account => ({
+/**
+ * A copy of the wallet with all that this package adds: its provider, `acceptBefore` in each
+ * transaction and, if it is given a URL, the wallet's tokens for a private chain.
+ */
+export function kestrelWallet<T extends BaseWallet>(wallet: T, target: Connection | string) {
+  const provider = new KestrelProvider(connectionTo(target, { viewer: accountOf(wallet) }));
+  return withDeadlines(wallet.connect(provider)) as T & { provider: KestrelProvider };
+}
+
+/** A wallet as the account of a `Payer`, or as the `viewer` of a `Connection`. */
+export const accountOf = (
+  wallet: Signer & { address: string; signingKey?: BaseWallet["signingKey"] },
+): Account & Viewer => ({
   address: wallet.address as Hex,
+  async sign({ hash }) {
+    if (!wallet.signingKey) throw new TypeError("a token needs a signer that can sign a bare hash");
+    return wallet.signingKey.sign(hash).serialized as Hex;
+  },
   signTransaction: async ({ gas, ...rest }) =>
     (await wallet.signTransaction({ ...rest, type: 2, gasLimit: gas })) as Hex,
 });

@@ -3,7 +3,7 @@
 import { createHash, randomUUID } from "node:crypto";
 import { link, open, readFile, rm, stat, writeFile } from "node:fs/promises";
 import { join } from "node:path";
-import type { Store } from "./payer.ts";
+import type { Store } from "./nonces.ts";
 
 /**
  * A store with a file for each record, in a folder on a local disk. The folder must exist, since a

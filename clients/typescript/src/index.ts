@@ -14,6 +14,10 @@ export {
   NotAccepted,
   OlderHistory,
 } from "./errors.ts";
+export type { Batch, Payee, Received } from "./incoming.ts";
+export { type Store, StoreIsBehind } from "./nonces.ts";
 export type { Outcome } from "./outcomes.ts";
-export { type Account, IdReused, type Payment, Payer, type Store } from "./payer.ts";
+export { type Account, IdReused, type Payment, Payer, type Paying, type Verdict } from "./payer.ts";
+export type { Reason, RefusalReason, RejectionReason } from "./reasons.ts";
 export { PAYMENT_ID_GAS, paymentId } from "./sends.ts";
+export type { Viewer } from "./tokens.ts";

@@ -1,20 +1,22 @@
 // Waits until a transaction is final.
 
-import { type Endpoints, sleep } from "./endpoints.ts";
+import type { Endpoints } from "./endpoints.ts";
 import { type Hex, NoAnswer, NotAccepted } from "./errors.ts";
+import type { RefusalReason } from "./reasons.ts";
+import { sleep } from "./waits.ts";
 
 /** The pause between two calls for a receipt. At `/wallet` the node holds each call instead. */
 export const POLL_MS = 500;
 
 /** How a transaction ended. It never changes, unless the chain has a recovery. */
 export type Outcome = { hash: Hex; blockNumber: bigint } & (
-  { status: "success" | "reverted" } | { status: "refused"; reason: string }
+  { status: "success" | "reverted" } | { status: "refused"; reason: RefusalReason }
 );
 
 interface Receipt {
   status: Hex;
   blockNumber: Hex;
-  refusalReason?: string;
+  refusalReason?: RefusalReason;
 }
 
 /** A receipt is final, so only a stale `null` could mislead. */

@@ -1,5 +1,5 @@
 import type { Subscriber } from "ethers";
-import { sleep } from "./endpoints.ts";
+import { sleep } from "./waits.ts";
 
 export interface Polls {
   poll(signal: AbortSignal): Promise<void>;

@@ -2,21 +2,16 @@
 
 import { keccak_256 } from "@noble/hashes/sha3";
 import { bytesToHex, hexToBytes, randomBytes } from "@noble/hashes/utils";
-import { type Answer, type Call, type Endpoints, anyOf, sleep } from "./endpoints.ts";
+import type { Answer, Call, Endpoints } from "./endpoints.ts";
 import { AlreadyAccepted, Code, type Hex, InDoubt, NoAnswer, NodeError } from "./errors.ts";
 import { POLL_MS, receiptOf } from "./outcomes.ts";
+import { LASTING } from "./reasons.ts";
+import { anyOf, sleep } from "./waits.ts";
 
 /** How many hashes of each kind a connection remembers. */
 const REMEMBERED = 65_536;
 /** The node's default and its limit for the wait of a synchronous send. */
 const SYNC_MS = { usual: 8_000, longest: 55_000 };
-
-/** The rejections that hold for a copy too, however late it arrives. */
-const LASTING = (
-  "refused nonce_too_low undecodable blob unknown_type unprotected wrong_chain tip_above_max_fee " +
-  "no_authorization max_nonce bad_signature below_base_fee intrinsic_gas initcode_size " +
-  "authorization_parity expired"
-).split(" ");
 
 /** What `paymentId` adds to a transaction's gas. An estimate includes it. */
 export const PAYMENT_ID_GAS = 4_300n;
@@ -127,7 +122,7 @@ export class Sends {
       const verdicts: number[] = [Code.rejected, Code.doubtOrRepeat, Code.notFinalYet];
       // Any other error is about this attempt alone.
       if (error && mayHaveRun && !verdicts.includes(error.code)) throw new NoAnswer(error.message);
-      const mayPassLater = error?.code === Code.rejected && !LASTING.includes(error.reason ?? "");
+      const mayPassLater = error?.code === Code.rejected && !LASTING.has(error.reason);
       if (mayPassLater && this.#unanswered.has(hash)) throw error;
       return [hash, answer] as const;
     } catch (cause) {

@@ -2,13 +2,30 @@ import {
   BaseError,
   type Chain,
   type EIP1193RequestFn,
+  type LocalAccount,
   RpcRequestError,
   type Transport,
+  type WalletClient,
   createTransport,
+  createWalletClient,
 } from "viem";
 import { type Connection, connectionTo } from "./connection.ts";
 import { ACCEPT_WITHIN_MS, missingLimit } from "./deadlines.ts";
 import { KestrelError, NodeError } from "./errors.ts";
+
+/**
+ * A wallet client with all that this package adds: its transport, `acceptBefore` in each transaction
+ * and, if it is given a URL, the account's tokens for a private chain.
+ */
+export function kestrelWallet<A extends LocalAccount, C extends Chain>(
+  account: A,
+  chain: C,
+  target: Connection | string = chain.rpcUrls.default.http[0],
+): WalletClient<ReturnType<typeof kestrelTransport>, C, A> {
+  const viewer = account.sign && { sign: account.sign.bind(account) };
+  const transport = kestrelTransport(connectionTo(target, { viewer, chainId: chain.id }));
+  return createWalletClient({ account, chain: withDeadlines(chain), transport }) as never;
+}
 
 /** The chain, on which each transaction that viem prepares for a local account has `acceptBefore`. */
 export function withDeadlines<T extends Chain>(chain: T, withinMs = ACCEPT_WITHIN_MS): T {

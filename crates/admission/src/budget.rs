@@ -5,8 +5,16 @@
 //! reserve lets small requests past whatever waits.
 
 mod accounts;
+mod allowance;
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{
@@ -14,7 +22,11 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use self::accounts::{Accounts, Waiter};
+pub(crate) use self::allowance::Allowances;
+use self::{
+    accounts::{Accounts, Waiter},
+    allowance::{Allowed, BudgetId},
+};
 use crate::{Caller, Client, Request, Resource};
 
 /// The longest wait in a line whose work keeps [succeeding](Permit::note_success).
@@ -59,10 +71,22 @@ impl Reserve {
 pub struct Busy;
 
 #[derive(Clone)]
-pub struct Budget(Arc<Mutex<Accounts>>);
+pub struct Budget {
+    accounts: Arc<Mutex<Accounts>>,
+    /// With how much each connection may hold by itself, if the reserve is for each.
+    allowance: Option<(BudgetId, usize)>,
+}
 
 /// A caller's part of a budget. Dropping it gives that back.
-pub struct Permit {
+pub struct Permit(Part);
+
+enum Part {
+    Allowed { _units: Allowed },
+    Counted(Box<Counted>),
+}
+
+/// A part that the budget's accounts know of.
+struct Counted {
     budget: Budget,
     caller: Caller,
     units: usize,
@@ -79,7 +103,11 @@ struct Ticket<'a> {
 
 impl Budget {
     pub fn new(shape: Shape) -> Self {
-        Self(Arc::new(Mutex::new(Accounts::new(shape))))
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        let Reserve { capacity, per_connection, .. } = shape.reserve;
+        let id = (capacity == usize::MAX).then(|| NEXT_ID.fetch_add(1, Relaxed));
+        let accounts = Arc::new(Mutex::new(Accounts::new(shape, id)));
+        Self { accounts, allowance: id.map(|id| (id, per_connection)) }
     }
 
     /// Waits for the turn of its caller. [`Shape::longest_wait`] starts again whenever
@@ -95,7 +123,7 @@ impl Budget {
 
     async fn wait_in_line(&self, request: &Request, units: usize) -> Result<Permit, Busy> {
         let (start, mut taking) = (Instant::now(), pin!(self.take_patiently(request, units)));
-        let (Shape { resource, longest_wait, .. }, mut since) = (self.0.lock().shape, start);
+        let (Shape { resource, longest_wait, .. }, mut since) = (self.accounts.lock().shape, start);
         let is_crowded = request.usage.was_turned_away(resource);
         let longest_wait = longest_wait.min(if is_crowded { CROWDED_WAIT } else { Duration::MAX });
         loop {
@@ -103,7 +131,7 @@ impl Budget {
                 return Ok(permit);
             }
             let latest = start + MOVING_LINE_WAIT.saturating_sub(longest_wait);
-            let succeeded_at = self.0.lock().succeeded_at.map(|at| at.min(latest));
+            let succeeded_at = self.accounts.lock().succeeded_at.map(|at| at.min(latest));
             match succeeded_at.max(request.last_progress()) {
                 Some(moved_at) if moved_at > since => since = moved_at,
                 _ => {
@@ -128,9 +156,12 @@ impl Budget {
 
     /// Waits for as long as it takes. The caller bounds how many do.
     pub async fn take_patiently(&self, caller: &Caller, units: usize) -> Permit {
+        if let Some(permit) = self.take_allowed(caller, units) {
+            return permit;
+        }
         let (caller, (admit, admitted)) = (caller.clone(), oneshot::channel());
         let place = {
-            let mut accounts = self.0.lock();
+            let mut accounts = self.accounts.lock();
             if let Some(is_reserved) = accounts.try_take(&caller, units) {
                 return self.permit(caller, units, is_reserved);
             }
@@ -150,14 +181,23 @@ impl Budget {
 
     /// As [`Self::try_take`], for a caller that will otherwise wait, and so is not turned away.
     pub fn take_if_free(&self, caller: &Caller, units: usize) -> Option<Permit> {
-        let is_reserved = self.0.lock().try_take(caller, units)?;
-        Some(self.permit(caller.clone(), units, is_reserved))
+        self.take_allowed(caller, units).or_else(|| {
+            let is_reserved = self.accounts.lock().try_take(caller, units)?;
+            Some(self.permit(caller.clone(), units, is_reserved))
+        })
+    }
+
+    fn take_allowed(&self, caller: &Caller, units: usize) -> Option<Permit> {
+        let _units = Allowed::take(&caller.connection, self.allowance?, units)?;
+        Some(Permit(Part::Allowed { _units }))
     }
 
     /// Takes `units` if the caller's connection has a claim on the reserve, or nothing is held.
     pub fn claim(&self, caller: &Caller, units: usize) -> Option<Permit> {
-        let is_reserved = self.0.lock().try_take_within(0, caller, units)?;
-        Some(self.permit(caller.clone(), units, is_reserved))
+        self.take_allowed(caller, units).or_else(|| {
+            let is_reserved = self.accounts.lock().try_take_within(0, caller, units)?;
+            Some(self.permit(caller.clone(), units, is_reserved))
+        })
     }
 
     /// As [`Self::try_take`], for something that `client` has left here, and that no connection holds.
@@ -173,7 +213,10 @@ impl Budget {
         units: usize,
         is_due: bool,
     ) -> Result<Permit, Busy> {
-        let (caller, mut accounts) = (caller.clone(), self.0.lock());
+        if let Some(permit) = self.take_allowed(caller, units) {
+            return Ok(permit);
+        }
+        let (caller, mut accounts) = (caller.clone(), self.accounts.lock());
         let capacity = accounts.capacity_for(&caller, units);
         if let Some(is_reserved) = accounts.try_take_within(capacity, &caller, units) {
             return Ok(self.permit(caller, units, is_reserved));
@@ -188,11 +231,12 @@ impl Budget {
     }
 
     fn permit(&self, caller: Caller, units: usize, is_reserved: bool) -> Permit {
-        Permit { budget: self.clone(), caller, units, is_reserved, since: Instant::now() }
+        let (budget, since) = (self.clone(), Instant::now());
+        Permit(Part::Counted(Counted { budget, caller, units, is_reserved, since }.into()))
     }
 
     fn refuse(&self) -> Busy {
-        let name = self.0.lock().shape.name;
+        let name = self.accounts.lock().shape.name;
         metrics::counter!("kestrel_admission_busy_total", "budget" => name).increment(1);
         Busy
     }
@@ -210,28 +254,37 @@ impl Budget {
 impl Permit {
     /// Tells those in line that what they wait for works, so that a burst is served and not refused.
     pub fn note_success(&self) {
-        self.budget.0.lock().succeeded_at = Some(Instant::now());
+        self.counted().inspect(|it| it.budget.accounts.lock().succeeded_at = Some(Instant::now()));
     }
 
     /// Whether its connection has lately kept within [`Reserve::longest_use`].
     pub fn is_light(&self) -> bool {
-        self.budget.0.lock().shape.is_light(&self.caller)
+        self.counted().is_none_or(|it| it.budget.accounts.lock().shape.is_light(&it.caller))
     }
 
     /// Whether its client holds as much as `count` such permits, beyond the reserve.
     pub fn is_one_of(&self, count: usize) -> bool {
-        !self.is_reserved && self.budget.0.lock().held_by(self.caller.client) >= count * self.units
+        let held = |it: &Counted| it.budget.accounts.lock().held_by(it.caller.client);
+        self.counted().is_some_and(|it| !it.is_reserved && held(it) >= count * it.units)
     }
 
     /// Whether others wait while this one's client has at least an even share.
     pub fn is_contended(&self) -> bool {
-        !self.is_reserved && self.budget.0.lock().is_contended(self.caller.client)
+        let is_contended = |it: &Counted| it.budget.accounts.lock().is_contended(it.caller.client);
+        self.counted().is_some_and(|it| !it.is_reserved && is_contended(it))
+    }
+
+    fn counted(&self) -> Option<&Counted> {
+        match &self.0 {
+            Part::Allowed { .. } => None,
+            Part::Counted(counted) => Some(counted),
+        }
     }
 }
 
-impl Drop for Permit {
+impl Drop for Counted {
     fn drop(&mut self) {
-        let mut accounts = self.budget.0.lock();
+        let mut accounts = self.budget.accounts.lock();
         accounts.release(&self.caller, self.units, self.is_reserved, self.since);
         self.budget.admit_waiters(accounts);
     }
@@ -239,7 +292,7 @@ impl Drop for Permit {
 
 impl Drop for Ticket<'_> {
     fn drop(&mut self) {
-        let mut accounts = self.budget.0.lock();
+        let mut accounts = self.budget.accounts.lock();
         if accounts.leave(self.caller.client, self.place).is_some() {
             self.budget.admit_waiters(accounts);
         }

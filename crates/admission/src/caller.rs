@@ -5,6 +5,7 @@ use std::{
     sync::{Arc, atomic::Ordering::SeqCst},
 };
 
+use alloy_primitives::Address;
 use http::HeaderMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -38,11 +39,19 @@ pub struct Caller {
     pub(crate) connection: Arc<Connection>,
     /// The path by which it came, if that asks for [patience](crate::jsonrpc::Patience).
     pub patient_path: Option<&'static str>,
+    /// Whether its headers rule out the [libraries](crate::jsonrpc::Library) that get answers of their own.
+    pub(crate) is_native: bool,
+    /// On a private chain, the [signer of its token](crate::jsonrpc::Viewers). Without one it sees nothing.
+    pub viewer: Option<Address>,
 }
 
 impl Caller {
     pub(crate) fn new(client: Client, connection: Arc<Connection>) -> Self {
-        Self { client, usage: connection.clients.usage_of(client), connection, patient_path: None }
+        Self::with(client, connection.clients.usage_of(client), connection)
+    }
+
+    pub(crate) fn with(client: Client, usage: Arc<Usage>, connection: Arc<Connection>) -> Self {
+        Self { client, usage, connection, patient_path: None, viewer: None, is_native: false }
     }
 
     /// Its request has turned out to be this client's.

@@ -16,13 +16,13 @@ use tokio::{sync::Notify, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 use self::ranking::{Ranking, with_overdraft};
-use crate::{Client, Clients, usage::Usage};
+use crate::{Client, Clients, budget::Allowances, usage::Usage};
 
 /// A reader that takes less than this is not moving.
 pub(crate) const PROGRESS_BYTES: usize = 16 << 10;
 /// An HTTP/2 connection with many streams takes up to this many of its port's places.
 pub(crate) const MOST_PLACES: usize = 8;
-/// What an HTTP/2 stream and its task keep while its reply is unread, besides the reply.
+/// What an HTTP/2 stream keeps while its reply is unread, besides the reply.
 const UNREAD_STREAM_BYTES: usize = 3 << 10;
 /// A closing port dismisses this many connections at a time, so that their clients do not all arrive
 /// at another node at once. With more than the steps allow for, it dismisses more at a time.
@@ -36,8 +36,9 @@ pub(crate) struct Connection {
     /// Its port is closing, and it is this connection's turn to go.
     pub dismissed: CancellationToken,
     /// For HTTP/2: the streams whose replies are unread must be reset.
-    pub evicted: Notify,
+    pub evicted: Arc<Notify>,
     pub usage: Usage,
+    pub allowances: Allowances,
     /// Where the usage of each client that calls through it is kept.
     pub clients: Clients,
     pub is_marked: AtomicBool,
@@ -101,7 +102,8 @@ impl Connection {
             id: NEXT_ID.fetch_add(1, Relaxed),
             closing: CancellationToken::new(),
             dismissed: CancellationToken::new(),
-            evicted: Notify::new(),
+            evicted: Arc::default(),
+            allowances: Allowances::default(),
             usage: Usage::default(),
             clients: clients.clone(),
             is_marked: false.into(),
@@ -131,6 +133,10 @@ impl Connection {
         } else {
             self.close("unread");
         }
+    }
+
+    pub fn until_evicted(&self) -> impl Future<Output = ()> + use<> {
+        self.evicted.clone().notified_owned()
     }
 
     /// Returns if it is evicted while some of its room is held by answers that are not yet a reply.

@@ -133,7 +133,12 @@ impl Visit<'_> {
                     tickets = try_now();
                 }
             };
-            timeout_at(self.until, in_line).await.ok();
+            let mut in_line = std::pin::pin!(in_line);
+            // At a high rate an election's backlog is more than the capacity, and the rest waits here.
+            if timeout_at(self.until, &mut in_line).await.is_err() {
+                let owed = self.gate.state.lock().stall();
+                timeout_at(self.until + owed, in_line).await.ok();
+            }
         }
         tickets
     }
@@ -199,6 +204,11 @@ impl State {
         self.quickest.0.into_iter().flatten().min().unwrap_or_default()
     }
 
+    /// How long the gate's own queue has stood still, if that may be why there is no room.
+    fn stall(&self) -> Duration {
+        if self.inside() > self.shape.capacity / 2 { self.window.owed() } else { Duration::ZERO }
+    }
+
     fn inside(&self) -> usize {
         (self.entered - self.left) as usize
     }
@@ -210,7 +220,8 @@ impl State {
         }
         let (service, is_shedding) = (self.service(), self.shedding.goes_on(now));
         let delay = self.shape.delay / if is_shedding { 2 } else { 1 };
-        let own = self.window.fill(delay + service, is_shedding, now);
+        // Work that just misses one trip to a distant site waits for the next.
+        let own = self.window.fill(delay + 2 * service, is_shedding, now);
         // What is inside will join the queue ahead, apart from what the distance always keeps on its way.
         let on_its_way = (self.admitted.per_s(now) * service.as_secs_f64()) as usize;
         own.room().min(room_ahead.saturating_sub(self.inside().saturating_sub(on_its_way)))

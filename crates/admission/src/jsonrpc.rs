@@ -14,11 +14,12 @@ mod relayed;
 mod shared;
 mod sink;
 mod socket;
+mod viewers;
 mod wire;
 
 use std::{sync::Arc, time::Duration};
 
-use axum::{Extension, Router};
+use axum::{Extension, Router, response::Response};
 use futures::{FutureExt, future::BoxFuture};
 use jsonrpsee::types::ErrorObjectOwned;
 use kestrel_net::Net;
@@ -31,6 +32,7 @@ pub use self::{
     relayed::RelayedConnection,
     shared::Encoded,
     sink::{PIECE_BYTES, Sink, Unsent},
+    viewers::{Unidentified, Viewer, Viewers},
     wire::no_such_method,
 };
 use crate::{
@@ -94,7 +96,8 @@ impl Service {
         let server = Arc::new(server);
         let serve = move |caller, request| http::serve(server.clone(), caller, request).boxed();
         let serve_other = serve.clone();
-        let other = move |Extension(caller), request| serve_other(caller, request);
+        let other =
+            move |Extension(caller), request| serve_other(caller, request).map(Response::from);
         Site::from(Router::new().fallback(other)).with_calls(serve)
     }
 }

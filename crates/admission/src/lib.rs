@@ -28,6 +28,6 @@ pub use listener::serve;
 pub use recent::Recent;
 pub use request::{Effect, Effects, ReadPoint, Request};
 pub use settings::Settings;
-pub use site::{Responding, Site};
-pub use turnstile::Turnstile;
+pub use site::Site;
+pub use turnstile::{Backlog, Turnstile};
 pub use usage::{Clients, Resource, SHEDDING_LASTS};

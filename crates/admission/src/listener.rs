@@ -3,7 +3,6 @@
 mod door;
 mod http2;
 mod plain;
-mod streams;
 
 use std::{
     convert::Infallible, io::Cursor, net::IpAddr, ops::RangeInclusive, pin::pin, sync::Arc,
@@ -29,15 +28,13 @@ use tokio_util::{
     either::Either, io::InspectWriter, sync::CancellationToken, task::AbortOnDropHandle,
 };
 
-use self::{
-    door::{Door, Kind},
-    streams::Streams,
-};
+use self::door::{Door, Kind};
 use crate::{
-    Caller, Client, Settings, Site,
+    Budget, Caller, Client, Settings, Site,
     connections::{CloseAll, Connection, Connections, count_closed},
     jsonrpc::count_pages,
     settings::seconds,
+    site::Reply,
 };
 
 /// The most that one connection reads ahead, which is also the limit for a request's headers.
@@ -64,7 +61,7 @@ struct Port {
     settings: Settings,
     descriptor_share: f64,
     connections: Arc<Connections>,
-    streams: Streams,
+    streams: Budget,
     closing: CancellationToken,
 }
 
@@ -81,7 +78,7 @@ pub async fn serve(
     closing: CancellationToken,
 ) {
     let (site, connections) = (site.map_router(count_pages).into(), Arc::default());
-    let streams = Streams::new(&settings);
+    let streams = http2::streams_budget(&settings);
     let port =
         Port { tls, site, injector, settings, descriptor_share, connections, streams, closing };
     let port = Arc::new(port);
@@ -203,13 +200,12 @@ impl Port {
         else {
             return Ok(());
         };
-        let (reading, writing) = tokio::io::split(stream);
-        let is_http2 = unread.starts_with(http2::PREFACE);
-        let reading = Cursor::new(unread).chain(reading);
-        match is_http2 {
-            true => Ok(Box::pin(self.speak_http2((reading, writing), peer, connection)).await?),
-            false => Box::pin(self.speak_http1(join(reading, writing), peer, connection)).await,
+        if unread.starts_with(&http2::PREFACE[..4]) {
+            return Box::pin(self.speak_http2((stream, unread), peer, connection)).await;
         }
+        let (reading, writing) = tokio::io::split(stream);
+        let reading = Cursor::new(unread).chain(reading);
+        Box::pin(self.speak_http1(join(reading, writing), peer, connection)).await
     }
 
     /// Returns once the port is closing, and an HTTP/1 connection can go.
@@ -228,7 +224,8 @@ impl Port {
         let (dismissed, port, connection) =
             (self.dismissed(connection), self.clone(), connection.clone());
         let service = service_fn(move |request: Request<Incoming>| {
-            port.respond(request.map(Body::new), peer, &connection).map(Ok::<_, Infallible>)
+            let replying = port.respond(request.map(Body::new), peer, &connection);
+            replying.map(|reply| Ok::<_, Infallible>(Response::from(reply)))
         });
         let mut http = http1::Builder::new();
         // Without `writev`, hyper would copy a reply out of the bytes that its permit is tied to.
@@ -247,16 +244,16 @@ impl Port {
         request: Request<Body>,
         peer: IpAddr,
         connection: &Arc<Connection>,
-    ) -> impl Future<Output = Response> + use<> {
+    ) -> impl Future<Output = Reply> + use<> {
         connection.heard();
         let client = Client::behind(peer, request.headers(), &self.settings);
         let caller = Caller::new(client, connection.clone());
         let port = self.clone();
-        self.site.clone().respond(caller, request).map(move |mut response| {
-            if port.closing.is_cancelled() && response.status() != StatusCode::SWITCHING_PROTOCOLS {
-                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        self.site.respond(caller, request).map(move |mut reply| {
+            if port.closing.is_cancelled() && reply.status != StatusCode::SWITCHING_PROTOCOLS {
+                reply.headers.push((CONNECTION, HeaderValue::from_static("close")));
             }
-            response
+            reply
         })
     }
 }

@@ -13,10 +13,13 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    future::poll_fn,
     sync::Arc,
+    task::Poll,
     time::Duration,
 };
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::oneshot, task::spawn_blocking, time::Instant};
 
@@ -26,6 +29,13 @@ const PLACES_PER_THREAD: usize = 32;
 /// The places come free in this many groups, so that each call need not send a task round.
 const GROUPS: usize = 2;
 
+/// For each payment that is shed further on, this many are turned away here. So about one in nine of those
+/// that do not fit gets as far as its send, and a send that is repeated soon gets in.
+const TURNED_AWAY_PER_SHED: usize = 8;
+/// They are turned away within this time or not at all.
+const OWED_TIME: Duration = Duration::from_millis(250);
+
+#[derive(Clone)]
 pub struct Turnstile(Arc<Shared>);
 
 struct Shared {
@@ -46,6 +56,17 @@ struct Line {
     length: usize,
     passed: Rate,
     refused_at: Option<Instant>,
+    /// By the ranks of callers who were shed further on: how many are yet to be turned away, and since when.
+    owed: BTreeMap<u8, (usize, Instant)>,
+    backlog: Option<Backlog>,
+}
+
+/// Work that will soon be done, so that callers do better to wait for it than to be turned away.
+#[derive(Clone, Copy)]
+pub struct Backlog {
+    pub until: Instant,
+    pub longest_wait: Duration,
+    pub most_waiting: usize,
 }
 
 /// Dropping it turns its call away.
@@ -64,6 +85,18 @@ impl Turnstile {
     /// Whether a call has lately been turned away.
     pub fn is_shedding(&self) -> bool {
         is_within(self.0.line.lock().refused_at, SHEDDING_LASTS)
+    }
+
+    /// What `caller` began here has found no room further on. The next few who are no lighter are turned away.
+    pub fn note_shed(&self, caller: &Caller) {
+        let (rank, now) = (caller.rank(), Instant::now());
+        let line = &mut *self.0.line.lock();
+        line.owed.entry(rank).or_insert((0, now)).0 += TURNED_AWAY_PER_SHED;
+        line.refused_at = Some(now);
+    }
+
+    pub fn outlast(&self, backlog: Backlog) {
+        self.0.line.lock().backlog = Some(backlog);
     }
 
     pub async fn pass(&self, caller: &Caller) -> Result<(), Busy> {
@@ -92,6 +125,10 @@ impl Shared {
         let now = Instant::now();
         caller.usages().iter().for_each(|usage| usage.add_writes(1, now));
         let line = &mut *self.line.lock();
+        if may_refuse && !line.owed.is_empty() && line.take_owed(caller.rank(), now) {
+            line.refused_at = Some(now);
+            return Err(Busy);
+        }
         if line.taken < GROUPS * self.group {
             self.take_place(line, now);
             return Ok(None);
@@ -110,6 +147,9 @@ impl Shared {
 
     /// Until somebody has waited in vain, only the budget for calls bounds the line.
     fn is_full(&self, line: &Line, now: Instant) -> bool {
+        if let Some(backlog) = line.backlog.filter(|it| now < it.until) {
+            return line.length >= backlog.most_waiting;
+        }
         let served_in_time = line.passed.per_s(now) * self.longest_wait.as_secs_f64() / 2.0;
         is_within(line.refused_at, SHEDDING_LASTS)
             && line.length >= (served_in_time as usize).max(GROUPS * self.group)
@@ -120,15 +160,26 @@ impl Shared {
         if line.gathered == 0 {
             line.passed.add(self.group, now);
             let shared = self.clone();
-            // Only a task from another thread joins the back of the queue.
-            spawn_blocking(|| tokio::spawn(async move { shared.end_trip() }));
+            // A task from another thread joins the back of the threads' common queue, which goes before
+            // their own. One that wakes itself joins the back of its thread's.
+            let mut is_woken = false;
+            let trip = poll_fn(move |context| match std::mem::replace(&mut is_woken, true) {
+                true => Poll::Ready(()),
+                false => {
+                    context.waker().wake_by_ref();
+                    Poll::Pending
+                }
+            });
+            spawn_blocking(|| tokio::spawn(trip.map(move |()| shared.end_trip())));
         }
     }
 
     fn end_trip(self: &Arc<Self>) {
         let (line, now) = (&mut *self.line.lock(), Instant::now());
         line.taken -= self.group;
-        line.expire(|waiter| now - waiter.since >= self.longest_wait, now);
+        let backlog = line.backlog.filter(|it| now < it.until);
+        let longest_wait = backlog.map_or(self.longest_wait, |it| it.longest_wait);
+        line.expire(|waiter| now - waiter.since >= longest_wait, now);
         while line.taken < GROUPS * self.group
             && let Some(Waiter { admit, .. }) = line.pop_first()
         {
@@ -141,6 +192,13 @@ impl Shared {
 }
 
 impl Line {
+    /// Whether a caller of this rank is to be turned away for another who was shed.
+    fn take_owed(&mut self, rank: u8, now: Instant) -> bool {
+        self.owed.retain(|_, (count, since)| *count > 0 && now - *since < OWED_TIME);
+        // Two of a kind can lie on either side of a doubling.
+        self.owed.range_mut(..=rank + 1).next_back().map(|(_, (count, _))| *count -= 1).is_some()
+    }
+
     fn pop_first(&mut self) -> Option<Waiter> {
         let mut queue = self.waiting.first_entry()?;
         self.length -= 1;
@@ -230,6 +288,34 @@ mod tests {
             assert!(waiting.len() >= 1_000 - PLACES_PER_THREAD);
             futures::future::join_all(waiting).await;
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_shed_send_turns_a_few_of_its_kind_away_for_a_moment_and_no_lighter_caller() {
+        let turnstile = Turnstile::new("test", WAIT);
+        let [heavy, light] = [1, 2].map(Caller::of_token);
+        heavy.usages().iter().for_each(|usage| usage.add_writes(10_000, Instant::now()));
+        turnstile.note_shed(&heavy);
+        assert_eq!(turnstile.pass(&light).await, Ok(()));
+        for _ in 0..TURNED_AWAY_PER_SHED {
+            assert_eq!(turnstile.pass(&heavy).await, Err(Busy));
+        }
+        assert_eq!(turnstile.pass(&heavy).await, Ok(()));
+        turnstile.note_shed(&heavy);
+        tokio::time::advance(OWED_TIME).await;
+        assert_eq!(turnstile.pass(&heavy).await, Ok(()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_bounded_line_outlasts_a_backlog_and_is_short_again_after_it() {
+        let (turnstile, caller) = (Turnstile::new("test", Duration::ZERO), Caller::default());
+        let until = Instant::now() + WAIT;
+        turnstile.outlast(Backlog { until, longest_wait: WAIT, most_waiting: 500 });
+        let waiting = crowd(&turnstile, &caller, 1_000);
+        assert_eq!(waiting.len(), 500);
+        assert!(futures::future::join_all(waiting).await.iter().all(Result::is_ok));
+        tokio::time::advance(WAIT).await;
+        assert_eq!(crowd(&turnstile, &caller, 1_000).pop().unwrap().await, Err(Busy));
     }
 
     #[tokio::test]

@@ -17,6 +17,7 @@ use crate::{
     error::{if_present, unavailable},
     key_file::KeyFile,
     puts::Puts,
+    renames,
     store::{Extent, IfPresent, Page, Store},
     votes,
 };
@@ -65,6 +66,20 @@ impl Bucket {
         let root = if old.entries.is_empty() && old.next.is_none() { plain } else { &self.escaped };
         self.roots.lock().insert(part, root.clone());
         Ok(join(root, key))
+    }
+
+    /// The object's first key, and how often it has been [renamed](renames) since.
+    async fn locate_object(&self, name: &Path) -> Result<(Path, u32), Error> {
+        let key = self.locate(name).await?;
+        let later = match renames::apply_to(name) {
+            true => self.all_pages(&format!("{key}{}", renames::MARK)).await?,
+            false => Vec::new(),
+        };
+        Ok((key, later.iter().map(|(name, _)| renames::split(name).1).max().unwrap_or(0)))
+    }
+
+    async fn key_of(&self, name: &Path) -> Result<Path, Error> {
+        self.locate_object(name).await.map(|(key, times)| renames::renamed(&key, times))
     }
 
     /// Any failure is the store's. "Not found" here means that the bucket does not exist.
@@ -120,7 +135,7 @@ impl Bucket {
 #[async_trait]
 impl Store for Bucket {
     async fn get(&self, name: &Path, extent: Extent) -> Result<Option<Bytes>, Error> {
-        let key = self.locate(name).await?;
+        let key = self.key_of(name).await?;
         let error = match self.read(&key, &extent).await {
             Ok(bytes) => return Ok(bytes),
             Err(error) => error,
@@ -149,7 +164,7 @@ impl Store for Bucket {
     }
 
     async fn size(&self, name: &Path) -> Result<u64, Error> {
-        let key = self.locate(name).await?;
+        let key = self.key_of(name).await?;
         let head = match self.s3.head(&key).await {
             // The reply to a HEAD has no body to give the reason, so a read asks for it.
             Err(error) if reply(&error).is_some() => {
@@ -170,17 +185,26 @@ impl Store for Bucket {
             IfPresent::Lose => votes::agree(self, name, bytes).await?,
             IfPresent::Replace | IfPresent::Keep => bytes,
         };
-        self.puts
-            .put(&self.locate(name).await?, bytes, only_if_absent)
-            .await
-            .map_err(|it| self.failure(it))
+        let (key, times) = self.locate_object(name).await?;
+        let put = async |times| {
+            self.puts.put(&renames::renamed(&key, times), bytes.clone(), only_if_absent).await
+        };
+        let stored = match put(times).await {
+            Err(full) if renames::is_full(&full) && renames::apply_to(name) => put(times + 1).await,
+            stored => stored,
+        };
+        stored.map_err(|it| self.failure(it))
     }
 
     async fn begin_upload(&self, name: &Path) -> Result<Box<dyn MultipartUpload>, Error> {
-        self.puts.begin_upload(&self.locate(name).await?).await.map_err(|it| self.failure(it))
+        self.puts.begin_upload(&self.key_of(name).await?).await.map_err(|it| self.failure(it))
     }
 
     async fn list(&self, folder: &Path, after: &str, token: Option<String>) -> Result<Page, Error> {
+        if renames::are_in(folder) {
+            let entries = self.all_pages(&as_prefix(&self.locate(folder).await?)).await?;
+            return Ok(Page { entries: renames::fold(entries), next: None });
+        }
         let Some(plain) = self.plain.as_ref().filter(|_| folder.parts().count() < PART_DEPTH)
         else {
             return self.page(&as_prefix(&self.locate(folder).await?), after, token).await;

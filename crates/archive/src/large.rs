@@ -9,6 +9,7 @@ use object_store::MultipartUpload;
 use crate::{
     Archive, Error,
     error::{if_present, unavailable},
+    renames,
     store::Extent,
 };
 
@@ -48,6 +49,19 @@ impl Archive {
     }
 
     async fn upload(
+        &self,
+        name: &str,
+        parts: impl Stream<Item = io::Result<Bytes>>,
+    ) -> Result<u64, Error> {
+        let stored = self.try_upload(name, parts).await;
+        if stored.as_ref().is_err_and(renames::is_full) {
+            // The parts are spent. This renames the object, so that the next attempt succeeds.
+            self.store(name, Bytes::new()).await?;
+        }
+        stored
+    }
+
+    async fn try_upload(
         &self,
         name: &str,
         parts: impl Stream<Item = io::Result<Bytes>>,

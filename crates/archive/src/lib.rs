@@ -24,6 +24,7 @@ mod marks;
 mod moving;
 mod patience;
 mod puts;
+mod renames;
 mod route;
 mod s3;
 mod second;

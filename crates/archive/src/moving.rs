@@ -22,8 +22,8 @@ const MOST_COPIES: usize = 8;
 /// The folder of the objects that say which history is the chain.
 const CLAIMS: &str = "epochs";
 /// The folders whose objects are replaced by newer ones. Any other name stands for one content.
-const REPLACEABLE: [&str; 3] = ["state", "catalogs", "scrub"];
-const PROBES: &str = "probe";
+pub(crate) const REPLACEABLE: [&str; 3] = ["state", "catalogs", "scrub"];
+pub(crate) const PROBES: &str = "probe";
 
 pub struct Move {
     id: MoveId,

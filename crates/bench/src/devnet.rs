@@ -54,6 +54,7 @@ impl Devnet {
             own.into_iter().chain((sites.count > 1).then(|| format!("--sites={}", sites.count)));
         let within_ms = Some(system.settle_within.as_millis()).filter(|ms| *ms > 0);
         let own = own.chain(within_ms.map(|ms| format!("--settle-within={ms}ms")));
+        let own = own.chain(system.private.then(|| "--private".into()));
         let mut flags = Vec::from_iter(flags.iter().cloned().chain(own.map(OsString::from)));
         if stock.tls && !has_tls_flag(kestrel_exe)? {
             drop(Self::launch(kestrel_exe, dir, &flags, interrupted)?);

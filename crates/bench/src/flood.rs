@@ -8,6 +8,7 @@ mod bystander;
 mod heavy;
 mod ports;
 mod reads;
+mod tokens;
 
 use std::{
     collections::BTreeMap,
@@ -173,6 +174,7 @@ impl Flooder<'_> {
             Abuse::LargeBatches => self.post_large_batches().await,
             Abuse::HeavyCalls => self.post_heavy_calls().await,
             Abuse::CancelledReplies => self.cancel_replies().await,
+            Abuse::FreshTokens => self.forge_tokens().await,
             Abuse::Bystanders => self.stand_by().await,
             Abuse::ManyAllocations => self.create_allocations().await,
             Abuse::HeavyUnpaid => self.send_heavy(false).await,

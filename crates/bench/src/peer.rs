@@ -116,6 +116,7 @@ async fn follow(rpc: Arc<Endpoints>, clock: Clock, after: u64, news: mpsc::Sende
             hash: block.hash,
             included: block.transactions.iter().flat_map(|hash| hash.0).collect(),
             gas_used: TRANSFER_GAS.to_be_bytes().repeat(block.transactions.len()).into(),
+            transaction_count: None,
             refused: Vec::new(),
             times: Default::default(),
         });

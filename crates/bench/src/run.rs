@@ -115,7 +115,8 @@ fn run_on(
     anstream::eprintln!("Reading {} wallets' balances", workload.wallets());
     let history = runtime.block_on(open_books(&api, workload, apart))?;
     let (news, heard) = mpsc::channel();
-    let listeners = feeds::listen(&api, &history, news, options.share.is_some());
+    let listeners =
+        feeds::listen(&api, &history, news, options.share.map(|(share, _)| share.senders()));
     let banks = banks(&api, workload)?;
     let mut player =
         Player::new((&api.rpc, api.clock), banks, workload, history, heard, interrupted);
@@ -233,8 +234,9 @@ async fn prepare_faults(
 }
 
 async fn open_books(api: &Api, workload: &Workload, apart: Apart) -> anyhow::Result<History> {
-    let Apart { first_wallet, other_banks } = apart;
-    let wallets = dev_addresses(first_wallet..first_wallet + workload.wallets());
+    let Apart { wallets, other_banks } = apart;
+    let (numbers, wallets) =
+        wallets.unwrap_or_else(|| (Vec::new(), dev_addresses(0..workload.wallets())));
     let payout = workload.needs_payout_contract().then_some((payout::ADDRESS, "payout contract"));
     let apps = workload.needs_apps().then_some((apps::NFT, "applications"));
     for (address, name) in payout.into_iter().chain(apps) {
@@ -243,8 +245,9 @@ async fn open_books(api: &Api, workload: &Workload, apart: Apart) -> anyhow::Res
     }
     let ((mut opening, current, reports), nonces) = census::opening(api, &wallets).await?;
     api.pin_to_statements(&mut opening.banks).await?;
-    let setting = Setting { first_wallet, other_banks, ..current.setting().await? };
-    Ok(History { setting, wallets: wallets.into(), nonces, opening, reports, ..History::default() })
+    let setting = Setting { other_banks, ..current.setting().await? };
+    let (wallets, wallet_numbers) = (wallets.into(), numbers.into());
+    Ok(History { setting, wallets, wallet_numbers, nonces, opening, reports, ..History::default() })
 }
 
 /// A task that runs beside the load until it is told to stop.

@@ -5,13 +5,13 @@
 
 use std::{str::FromStr, time::Duration};
 
-use alloy_primitives::U64;
+use alloy_primitives::{Address, U64, U160};
 use anyhow::ensure;
 use kestrel_node::cluster::Cluster;
 use serde::Deserialize;
 use serde_json::json;
 
-use crate::{client::Api, history::Time, workload::Workload};
+use crate::{client::Api, history::Time, play::dev_wallets_within, workload::Workload};
 
 /// Share `number` of `count`, from 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,11 +34,21 @@ impl FromStr for Share {
 /// What sets one generator's part apart from the rest.
 #[derive(Clone, Debug, Default)]
 pub struct Apart {
-    pub first_wallet: u32,
+    /// Which development wallets are its own, and their addresses. `None` means the first ones.
+    pub wallets: Option<(Vec<u32>, Vec<Address>)>,
     pub other_banks: Vec<String>,
 }
 
 impl Share {
+    /// The first and last address of its wallets, so that a subscription can name them all at once.
+    pub(crate) fn senders(self) -> [Address; 2] {
+        let (width, number) = (U160::MAX / U160::from(self.count), U160::from(self.number));
+        let first =
+            if self.number == 1 { U160::ZERO } else { width * (number - U160::ONE) + U160::ONE };
+        let last = if self.number == self.count { U160::MAX } else { width * number };
+        [first, last].map(Address::from)
+    }
+
     /// Cuts the workload and the cluster's banks down to this share.
     pub(crate) fn take(
         self,
@@ -52,11 +62,11 @@ impl Share {
              depend on what the other generators send"
         );
         let population = &mut workload.population;
-        ensure!(
-            count <= population.banks.min(population.wallets),
-            "--share needs a bank and a wallet for each of {count} generators"
-        );
-        population.wallets /= count;
+        ensure!(count <= population.banks, "--share needs a bank for each of {count} generators");
+        anstream::eprintln!("Finding this share's wallets among {}", population.wallets);
+        let wallets = dev_wallets_within(population.wallets, self.senders());
+        ensure!(!wallets.0.is_empty(), "--share needs more wallets: none falls to this generator");
+        population.wallets = wallets.0.len() as u32;
         population.banks /= count;
         population.allocations /= count;
         workload.seed = workload.seed.wrapping_add((number - 1).into());
@@ -69,18 +79,14 @@ impl Share {
             phase.burst_tx /= count;
         }
 
-        let before = |each: u32| each * (number - 1);
-        let own = before(population.banks) as usize
-            ..(before(population.banks) + population.banks) as usize;
+        let banks = population.banks as usize;
+        let own = banks * (number as usize - 1)..banks * number as usize;
         let own = cluster.banks.drain(own).collect();
         let others = std::mem::replace(&mut cluster.banks, own).into_iter();
         // A generator listens to the first of each run of nodes, so this spreads the listeners.
         let turn = (number as usize - 1) % cluster.rpc.len().max(1);
         cluster.rpc.rotate_left(turn);
-        Ok(Apart {
-            first_wallet: before(population.wallets),
-            other_banks: others.map(|bank| bank.name).collect(),
-        })
+        Ok(Apart { wallets: Some(wallets), other_banks: others.map(|bank| bank.name).collect() })
     }
 }
 
@@ -97,5 +103,31 @@ pub async fn until_all_have_drained(api: Api, deadline: Time) {
             return;
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::play::dev_addresses;
+
+    #[test]
+    fn each_address_and_wallet_falls_to_exactly_one_share() {
+        let all = dev_addresses(0..3_000);
+        for count in [1, 2, 3, 7] {
+            let (mut next, mut found) = (U160::ZERO, Vec::new());
+            for number in 1..=count {
+                let range @ [first, last] = Share { number, count }.senders();
+                assert_eq!(first, Address::from(next));
+                next = U160::from_be_bytes(last.0.0).wrapping_add(U160::ONE);
+                let (numbers, addresses) = dev_wallets_within(3_000, range);
+                assert!(numbers.len().abs_diff(3_000 / count as usize) < 100);
+                assert!(addresses.iter().all(|it| (first..=last).contains(it)));
+                found.extend(numbers.into_iter().zip(addresses));
+            }
+            assert_eq!(next, U160::ZERO);
+            found.sort();
+            assert_eq!(found, Vec::from_iter((0..).zip(all.iter().copied())));
+        }
     }
 }

@@ -169,6 +169,11 @@ impl Builder {
         self.committer.set_verifiers(&peers.verifiers);
     }
 
+    /// In how long it wants a step even with no input, if that is sooner than usual.
+    pub fn next_step_in_ms(&self, now_ms: u64) -> Option<u64> {
+        Some(self.holds.spacing_left_ms(now_ms)).filter(|ms| *ms > 0)
+    }
+
     pub fn chain(&self) -> &Chain {
         &self.chain
     }

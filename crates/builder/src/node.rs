@@ -4,6 +4,7 @@ mod builder;
 mod calls;
 mod drain;
 mod fingerprints;
+mod last_post;
 mod prover;
 pub mod rival;
 mod stages;

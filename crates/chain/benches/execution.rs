@@ -1,12 +1,13 @@
 //! Drives a [`Chain`] with the reference mix, with no network and no signatures.
 //!
-//!     cargo bench -p kestrel-chain --bench execution -- ROLE WALLETS TX_PER_S SECONDS [TOKEN] [paced]
+//!     cargo bench -p kestrel-chain --bench execution -- ROLE WALLETS TX_PER_S SECONDS [SEED] [TOKEN] [PATTERN] [paced]
 //!
 //! A `builder` predicts every answer, and hears Harrowgate's a little later. A `follower` executes
 //! as far as the hold list answers, and `reference` is a follower on the reference executor. Each
 //! keeps eight blocks in flight. The log's clock runs at `TX_PER_S`. Records arrive as fast as they
 //! are taken, or with `paced`, on that clock, which shows how long after its cut a block is sealed.
 //! `TOKEN` is `plain`, `regulated` or `opaque`, in place of the development token.
+//! `PATTERN` is `busy` or `relayed`, for a few accounts in most payments or money that is spent as it arrives.
 //! Set `MIMALLOC_PURGE_DELAY=600000` to keep freed memory, as a node does.
 
 use std::collections::VecDeque;
@@ -15,7 +16,7 @@ use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use cpu_time::{ProcessTime, ThreadTime};
-use kestrel_chain::testing::{self, CREATED_MS, Token, Traffic, hold_all};
+use kestrel_chain::testing::{self, CREATED_MS, Pattern, Token, Traffic, hold_all};
 use kestrel_chain::{Block, Chain, ChainOptions, Decoded, Event, ExecutorKind, Mode, Predictor};
 use kestrel_protocol::batch::{Batch, PackedTxs};
 use kestrel_protocol::holds::{HoldEntry, HoldUpdate};
@@ -200,28 +201,32 @@ fn main() {
     let arguments = Vec::from_iter(std::env::args());
     let has = |word: &str| arguments.iter().any(|argument| argument == word);
     let mut numbers = arguments.iter().filter_map(|argument| argument.parse::<u64>().ok());
-    let [wallets, tx_per_s, seconds] =
-        [400_000, 50_000, 20].map(|default| numbers.next().unwrap_or(default));
+    let [wallets, tx_per_s, seconds, seed] =
+        [400_000, 50_000, 20, 1].map(|default| numbers.next().unwrap_or(default));
     let pool = rayon::ThreadPoolBuilder::new().thread_name(|index| format!("compute-{index}"));
     pool.build_global().expect("rayon has not started");
-    let mut traffic = Traffic::among(wallets as usize);
+    let mut traffic = Traffic::among(wallets as usize).with_seed(seed);
+    let patterns = [("busy", Pattern::Busy), ("relayed", Pattern::Relayed)];
+    traffic.pattern = patterns.into_iter().find(|it| has(it.0)).map_or(Pattern::Uneven, |it| it.1);
     let tokens =
         [("plain", Token::Plain), ("regulated", Token::Regulated), ("opaque", Token::Opaque)];
     let token = tokens.into_iter().find(|(name, _)| has(name));
     let feed = feed(&mut traffic, &testing::params(), tx_per_s, seconds);
     // Each run has its own genesis, and lets go of it as a node does.
-    let chain = |executor, keeps_receipts| {
-        let (_, genesis) = testing::genesis(testing::params(), &traffic.addresses);
+    let chain = |executor, keeps_receipts, wallets: &[_]| {
+        let (_, genesis) = testing::genesis(testing::params(), wallets);
         let genesis = token.map_or(genesis.clone(), |(_, token)| token.replace_in(&genesis));
         Chain::with(genesis, ChainOptions { executor, keeps_receipts })
     };
     let is_builder = !has("follower") && !has("reference");
     println!("builder");
-    let list =
-        run(chain(ExecutorKind::Fast, false), feed.clone(), None, is_builder && has("paced"));
+    // A follower needs only the hold list of this run, which is the same whoever else has an account.
+    let funded = if is_builder { traffic.addresses.clone() } else { traffic.payers() };
+    let builder = chain(ExecutorKind::Fast, false, &{ funded });
+    let list = run(builder, feed.clone(), None, is_builder && has("paced"));
     if !is_builder {
         println!("follower");
         let kind = if has("reference") { ExecutorKind::Reference } else { ExecutorKind::Fast };
-        run(chain(kind, true), feed, Some(list), has("paced"));
+        run(chain(kind, true, &traffic.addresses), feed, Some(list), has("paced"));
     }
 }

@@ -11,6 +11,9 @@ use kestrel_rules::{Step, Stop};
 
 use crate::{Block, ExecutorKind, PendingBlock, v1};
 
+/// After this many steps, idle threads are given the transactions and receipts so far to hash.
+const STRIDE: usize = 8_192;
+
 /// Why a proposal names no valid child of a block. The first three are the caller's to mend.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DeriveError {
@@ -108,7 +111,13 @@ fn derive_v2(
             Some(denials.get(&index).map_or(Answer::Held, |it| Answer::Denied(*it)))
         }
     };
-    let stop = pending.run(&steps, steps.len(), answers);
+    let stop = loop {
+        let rest = &steps[(pending.end().0 - pending.start().position.0) as usize..];
+        match pending.run(rest, STRIDE, answers) {
+            Stop::OutOfSteps if pending.end() < manifest.end => pending.hash_lists_ahead(),
+            stop => break stop,
+        }
+    };
     match stop {
         Stop::UnknownVersion(version) => Err(DeriveError::UnknownVersion(version)),
         _ if pending.end() < manifest.end => Err(DeriveError::EndsEarlier { at: pending.end() }),

@@ -7,7 +7,7 @@ use kestrel_executor::{Fast, Tuning, Unhashed, View};
 use kestrel_protocol::{Changes, Position};
 use kestrel_rules::meter::Work;
 use kestrel_rules::{
-    AccountView, BlockEnv, Executed, Executor, NotExecuted, Serial, StateView, Step, Tx,
+    AccountView, BlockEnv, Executed, Executor, NotExecuted, Plain, Serial, StateView, Step, Tx,
 };
 use kestrel_state::State;
 
@@ -19,6 +19,13 @@ pub enum ExecutorKind {
     /// The fast one with other sizes, for tests.
     Tuned(Tuning),
     Reference,
+}
+
+/// From now on this process hashes and recovers keys with libraries, and starts each state on the
+/// reference trie. With [`ExecutorKind::Reference`] it then shares only the rules with other nodes.
+pub fn use_only_reference_code() {
+    kestrel_crypto::use_only_libraries();
+    kestrel_state::use_reference();
 }
 
 #[allow(clippy::large_enum_variant, reason = "a block has one")]
@@ -72,6 +79,7 @@ impl Executor for AnyExecutor {
         on_either!(self, executor => executor.enter(env));
     }
 
+    #[inline]
     fn hint(&mut self, position: Position, upcoming: &[&Step]) {
         on_either!(self, executor => executor.hint(position, upcoming));
     }
@@ -80,6 +88,12 @@ impl Executor for AnyExecutor {
         on_either!(self, executor => Executor::account(executor, address))
     }
 
+    #[inline]
+    fn next_nonce(&self, tx: &Tx) -> u64 {
+        on_either!(self, executor => executor.next_nonce(tx))
+    }
+
+    #[inline]
     fn execute(&mut self, tx: &Tx, limit: Work) -> Result<Executed, NotExecuted> {
         on_either!(self, executor => executor.execute(tx, limit))
     }
@@ -88,6 +102,17 @@ impl Executor for AnyExecutor {
         on_either!(self, executor => executor.execute_long(tx, limit))
     }
 
+    #[inline]
+    fn has_plans(&self) -> bool {
+        on_either!(self, executor => executor.has_plans())
+    }
+
+    #[inline(always)]
+    fn execute_plain(&mut self, tx: &Tx) -> Option<Plain> {
+        on_either!(self, executor => executor.execute_plain(tx))
+    }
+
+    #[inline]
     fn commit(&mut self) {
         on_either!(self, executor => executor.commit());
     }
@@ -100,6 +125,7 @@ impl Executor for AnyExecutor {
         on_either!(self, executor => executor.install(changes));
     }
 
+    #[inline]
     fn savepoint(&self) -> usize {
         on_either!(self, executor => executor.savepoint())
     }

@@ -37,7 +37,7 @@ pub use call::{
 };
 pub use checkpoint::{Checkpoint, CheckpointError};
 pub use derive::{DeriveError, derive, derive_with};
-pub use executors::{ExecutorKind, PendingState};
+pub use executors::{ExecutorKind, PendingState, use_only_reference_code};
 pub use forecast::{Forecast, ForecastCursor, ForecastInput, Outlook};
 pub use genesis::{GenesisError, genesis_block, token_balance_slot};
 pub use kestrel_executor::{STEPS_AHEAD, Tuning, set_up_long_thread};

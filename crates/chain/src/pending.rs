@@ -116,7 +116,9 @@ impl PendingBlock {
 
     /// Has other threads hash the transactions and receipts so far, which leaves less to the seal.
     pub fn hash_lists_ahead(&mut self) {
-        self.parts.start(self.execution.body());
+        if self.kind != ExecutorKind::Reference {
+            self.parts.start(self.execution.body());
+        }
     }
 
     /// The same for the state so far, unless earlier writes are still being hashed.

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use alloy_consensus::proofs::ordered_trie_root_with_encoder;
 use alloy_consensus::{Eip658Value, RlpEncodableReceipt};
 use alloy_primitives::{B256, Bloom, Log};
 use kestrel_crypto::{keccak_each, prefetch_start};
@@ -16,6 +17,22 @@ pub(crate) struct Roots {
     pub transactions: B256,
     pub receipts: B256,
     pub bloom: Bloom,
+}
+
+impl Roots {
+    /// With alloy's trie and blooms, for the reference executor.
+    pub fn by_library(body: &Body) -> Self {
+        let txs = Vec::from_iter(body.txs.iter());
+        let item = |(tx, receipt): (&Arc<Tx>, _)| (receipt, kind(tx), Receipt::bloom(receipt));
+        let (transactions, (receipts, bloom)) = rayon::join(
+            || ordered_trie_root_with_encoder(&txs, |tx, out| encode_tx(tx, out)),
+            || {
+                let items = Vec::from_iter(body.txs.iter().zip(body.receipts.iter()).map(item));
+                (ordered_trie_root_with_encoder(&items, encode_receipt), union(&items))
+            },
+        );
+        Self { transactions, receipts, bloom }
+    }
 }
 
 /// What one full chunk adds to the roots.
@@ -114,7 +131,7 @@ fn with_blooms<'a>(txs: &[Arc<Tx>], receipts: &'a [Receipt]) -> Vec<Item<'a>> {
         let (count, mut bloom) =
             (receipt.logs.iter().map(|log| 1 + log.topics().len()), Bloom::ZERO);
         hashes.by_ref().take(count.sum()).for_each(|hash| bloom.m3_2048_hashed(&hash));
-        items.push((receipt, tx.raw.first().copied().filter(|byte| *byte < 0x80), bloom));
+        items.push((receipt, kind(tx), bloom));
     }
     items
 }
@@ -139,6 +156,11 @@ fn hashes_for_blooms<'a>(logs: impl Iterator<Item = &'a Log>) -> impl Iterator<I
     }
     let hashes = keccak_each(distinct);
     places.into_iter().map(move |place| hashes[place])
+}
+
+/// Its type, unless that is legacy.
+fn kind(tx: &Tx) -> Option<u8> {
+    tx.raw.first().copied().filter(|byte| *byte < 0x80)
 }
 
 fn union(items: &[Item]) -> Bloom {

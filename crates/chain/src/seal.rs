@@ -8,11 +8,15 @@ use kestrel_executor::Unhashed;
 use kestrel_protocol::{BlockHash, Manifest, Proposal};
 use kestrel_rules::{Body, Execution, Outcome};
 use kestrel_state::free_later;
+use rayon::prelude::*;
 
 use crate::Block;
 use crate::block::blank_header;
 use crate::executors::AnyExecutor;
 use crate::roots::{Parts, Roots};
+
+/// The manifest of a smaller block takes under 2 ms, and is not worth waking threads for.
+const PARALLEL_TXS: usize = 8_192;
 
 /// A block that has been executed to its end, and has no hash yet. Its child can start.
 pub(crate) struct Unsealed {
@@ -20,7 +24,8 @@ pub(crate) struct Unsealed {
     pub state: Arc<Unhashed>,
     /// Sealing sets it.
     pub hash: Arc<OnceLock<BlockHash>>,
-    parts: Parts,
+    /// The reference executor has none.
+    parts: Option<Parts>,
 }
 
 impl Unsealed {
@@ -29,11 +34,17 @@ impl Unsealed {
     }
 
     pub fn of(outcome: Outcome, executor: &mut AnyExecutor, parts: Parts) -> Self {
+        let parts = matches!(executor, AnyExecutor::Fast(_)).then_some(parts);
         Self { outcome, state: executor.finish(), hash: Arc::default(), parts }
     }
 
     pub fn seal(self, parent: &Block, keeps_receipts: bool) -> Block {
-        let manifest = |outcome: &Outcome| Manifest::V2(outcome.manifest(&parent.manifest));
+        let manifest = |outcome: &Outcome| {
+            let least_parts = if outcome.body.txs.len() < PARALLEL_TXS { usize::MAX } else { 1 };
+            Manifest::V2(outcome.manifest(&parent.manifest, |parts| {
+                parts.into_par_iter().with_min_len(least_parts).for_each(|make| make());
+            }))
+        };
         self.seal_with(parent, keeps_receipts, manifest)
     }
 
@@ -48,7 +59,11 @@ impl Unsealed {
         // This thread may have to wait for the state, which none of rayon's may.
         let state = rayon::in_place_scope(|scope| {
             scope.spawn(|_| {
-                let both = rayon::join(|| parts.roots(&outcome.body), || manifest(&outcome));
+                let roots = || match &parts {
+                    Some(parts) => parts.roots(&outcome.body),
+                    None => Roots::by_library(&outcome.body),
+                };
+                let both = rayon::join(roots, || manifest(&outcome));
                 let Body { txs, receipts, .. } = &mut outcome.body;
                 let receipts = keeps_receipts.then(|| std::mem::take(receipts).into_vec());
                 made = Some((both, std::mem::take(txs).into_vec(), receipts.unwrap_or_default()));

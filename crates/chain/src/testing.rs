@@ -23,7 +23,7 @@ pub use collisions::Collisions;
 pub use heavy::Then;
 pub use programs::{CONTRACTS, contract};
 pub use tokens::Token;
-pub use traffic::Traffic;
+pub use traffic::{Pattern, Traffic};
 
 use crate::{
     Answers, Block, ExecutorKind, PendingBlock, Step, Stop, Tx, genesis_block, next_cut_ms,

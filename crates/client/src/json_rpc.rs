@@ -8,6 +8,7 @@ use std::{
 use alloy_primitives::{B256, Bytes, keccak256};
 use anyhow::{bail, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
+use kestrel_access::token::{self, Token};
 use serde::{Deserialize, Deserializer, de::DeserializeOwned};
 use serde_json::{Value, json, value::RawValue};
 
@@ -91,6 +92,8 @@ pub struct JsonRpc {
     /// Where calls start: the rpc node that was last asked, and the ledger replica that last gave a
     /// result.
     preferred: Arc<Mutex<[String; 2]>>,
+    /// The key that signs its tokens for rpc nodes, and the chain's ID.
+    viewer: Option<(B256, u64)>,
 }
 
 impl JsonRpc {
@@ -110,17 +113,30 @@ impl JsonRpc {
     fn with(http: reqwest::ClientBuilder) -> anyhow::Result<Self> {
         let http =
             http.no_proxy().connect_timeout(CONNECT_TIMEOUT).timeout(CALL_TIMEOUT).build()?;
-        Ok(Self { http, preferred: Arc::default() })
+        Ok(Self { http, preferred: Arc::default(), viewer: None })
     }
 
-    /// Asks one endpoint once, with no token. Any error of the node's own is an answer.
+    /// For a private chain.
+    pub fn viewing_as(&self, key: B256, chain_id: u64) -> Self {
+        Self { viewer: Some((key, chain_id)), ..self.clone() }
+    }
+
+    fn as_viewer(&self, request: reqwest::RequestBuilder) -> reqwest::RequestBuilder {
+        match self.viewer.and_then(|(key, chain_id)| Token::current(key, chain_id).ok()) {
+            Some(token) => request.header(token::HEADER, token.to_string()),
+            None => request,
+        }
+    }
+
+    /// Asks one rpc node once. Any error of the node's own is an answer.
     pub async fn ask<T: DeserializeOwned>(
         &self,
         url: &str,
         method: &str,
         params: Value,
     ) -> anyhow::Result<Result<T, RpcError>> {
-        Ok(match answer(self.http.post(url).json(&request(method, params)).send().await?).await? {
+        let request = self.as_viewer(self.http.post(url)).json(&request(method, params));
+        Ok(match answer(request.send().await?).await? {
             Ok(result) => Ok(serde_json::from_str(result.get())?),
             Err(error) => Err(error),
         })
@@ -157,7 +173,10 @@ impl JsonRpc {
                 let mut request = self.http.post(&urls[index]).json(&body);
                 match token {
                     Some(token) => request = request.bearer_auth(token),
-                    None => preferred()[kind].clone_from(&urls[index]),
+                    None => {
+                        request = self.as_viewer(request);
+                        preferred()[kind].clone_from(&urls[index]);
+                    }
                 }
                 attempts.push(async move { (index, request.send().await) });
             }

@@ -50,7 +50,11 @@ pub struct Client {
 
 impl Client {
     pub fn new(cluster: Cluster) -> anyhow::Result<Self> {
-        let json_rpc = JsonRpc::new(Some(cluster.authority.as_bytes()))?;
+        let mut json_rpc = JsonRpc::new(Some(cluster.authority.as_bytes()))?;
+        if cluster.private {
+            // It is a devnet's auditor. Elsewhere it sees what any token does, which an audit needs.
+            json_rpc = json_rpc.viewing_as(wallet::DEV_KEYS[0], cluster.chain_id);
+        }
         Ok(Self { cluster: Arc::new(cluster), json_rpc })
     }
 

@@ -1,7 +1,8 @@
-//! Runs in the archive, where each object is `cold/ID/OFFSET`.
+//! Runs in the archive, where each object is `cold/ID/OFFSET`, with its [parity](crate::parity) beside it.
 
-use std::{collections::HashMap, io, sync::Arc};
+use std::{collections::HashSet, io, sync::Arc};
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use kestrel_archive::{Archive, Error};
 use kestrel_machine::runs::{Object, Run};
@@ -9,9 +10,11 @@ use kestrel_machine::runs::{Object, Run};
 use crate::{
     RunFile,
     file::{OBJECTS_AT_ONCE, is_object},
+    format::Outline,
+    parity::Group,
 };
 
-fn folder(id: u64) -> String {
+pub(crate) fn folder(id: u64) -> String {
     format!("cold/{id:016x}")
 }
 
@@ -19,93 +22,142 @@ pub(crate) fn object_name(id: u64, object: Object) -> String {
     format!("{}/{:016}", folder(id), object.offset)
 }
 
-/// The size of each listed object, by its offset.
-async fn sizes(store: &Archive, id: u64) -> Result<HashMap<u64, u64>, Error> {
-    let listed = store.list(&folder(id)).await?.into_iter();
-    Ok(listed.filter_map(|(name, size)| Some((name.parse().ok()?, size?))).collect())
+/// What the archive has of a run.
+enum Stored {
+    Object(Object),
+    Parity(Group),
+}
+
+impl Stored {
+    fn name_and_size(&self, id: u64) -> (String, u64) {
+        match self {
+            Self::Object(object) => (object_name(id, *object), object.len.into()),
+            Self::Parity(group) => (group.name.clone(), group.parity_bytes()),
+        }
+    }
+
+    fn of_group(group: Group) -> impl Iterator<Item = Self> {
+        group.members.clone().into_iter().map(Self::Object).chain([Self::Parity(group)])
+    }
+}
+
+/// The name and the size of each object.
+async fn listed(store: &Archive, id: u64) -> Result<HashSet<(String, u64)>, Error> {
+    let (folder, listed) = (folder(id), store.list(&folder(id)).await?.into_iter());
+    Ok(listed.filter_map(|(name, size)| Some((format!("{folder}/{name}"), size?))).collect())
 }
 
 fn stores(archive: &Archive) -> impl Iterator<Item = Archive> + use<> {
     [archive.first()].into_iter().chain(archive.second().cloned())
 }
 
-/// Says where one of these runs has an object that is missing or cut short in every store. The objects
-/// of a run follow each other, so this reads only listings.
+/// Says where one of these runs has lost more than its parity can rebuild. It reads only outlines and
+/// listings.
 pub async fn find_loss(archive: &Archive, runs: &[Run]) -> Result<Option<String>, Error> {
-    for run in runs {
-        let (mut listings, mut reached) = (Vec::new(), 0);
+    for &run in runs {
+        let outline = match read_outline(archive, run).await {
+            Err(lost) if lost.is_loss() => return Ok(Some(lost.to_string())),
+            outline => outline?,
+        };
+        let names = |group| Stored::of_group(group).map(|it| it.name_and_size(run.id)).collect();
+        let mut losses: Vec<Vec<_>> = Group::all(run, &outline).map(names).collect();
         for store in stores(archive) {
-            if reached < run.bytes() {
-                listings.push(sizes(&store, run.id).await?);
+            if !losses.is_empty() {
+                let listed = listed(&store, run.id).await?;
+                losses.iter_mut().for_each(|lost| lost.retain(|it| !listed.contains(it)));
+                losses.retain(|lost| lost.len() > 1);
             }
-            let is_start =
-                |at: &u64| *at == run.bytes() || listings.iter().any(|it| it.contains_key(at));
-            let next = |at| {
-                listings
-                    .iter()
-                    .filter_map(|it| Some(at + it.get(&at)?))
-                    .find(|end| *end > at && is_start(end))
-            };
-            reached = std::iter::successors(Some(0), |at| next(*at)).last().unwrap_or(0);
         }
-        if reached != run.bytes() {
-            let (folder, name) = (folder(run.id), format!("{reached:016}"));
-            return Ok(Some(format!(
-                "{folder}/{name}, or the object after it, is missing or cut short"
-            )));
+        if let Some([(one, _), (other, _), ..]) = losses.first().map(Vec::as_slice) {
+            return Ok(Some(format!("{one} and {other} are missing or cut short")));
         }
     }
     Ok(None)
 }
 
+async fn read_outline(archive: &Archive, run: Run) -> Result<Outline, Error> {
+    let check = move |it: Bytes| is_object(run.outline, &it).then(|| Outline::of_object(&it));
+    let size = u64::from(run.outline.len);
+    match archive.fetch(&object_name(run.id, run.outline), size, check).await {
+        Err(lost) if lost.is_loss() => {
+            archive.fetch(&Group::of_outline(run).name, size, check).await
+        }
+        outline => outline,
+    }
+}
+
 impl RunFile {
     /// Stores all of it in each store.
     pub async fn upload(self: &Arc<Self>, archive: &Archive) -> io::Result<()> {
-        self.store_each(stores(archive).collect(), self.objects().await?).await
+        self.store_each(stores(archive).collect(), self.stored().await?).await
+    }
+
+    async fn stored(self: &Arc<Self>) -> io::Result<Vec<Stored>> {
+        Ok(Group::all(self.run, self.fetch_outline().await?).flat_map(Stored::of_group).collect())
+    }
+
+    async fn content(self: &Arc<Self>, stored: &Stored) -> io::Result<Bytes> {
+        match stored {
+            Stored::Object(object) => self.object(*object).await,
+            Stored::Parity(group) => self.sum_of(group, None).await,
+        }
     }
 
     async fn store_each(
         self: &Arc<Self>,
         stores: Vec<Archive>,
-        objects: Vec<Object>,
+        all: Vec<Stored>,
     ) -> io::Result<()> {
         let stores = &stores;
-        let store = |object: Object| async move {
-            let (name, bytes) = (object_name(self.run.id, object), self.object(object).await?);
+        let store = |stored: Stored| async move {
+            let (name, bytes) = (stored.name_and_size(self.run.id).0, self.content(&stored).await?);
             for store in stores {
                 store.store(&name, bytes.clone()).await.map_err(io::Error::other)?;
             }
             Ok(())
         };
-        stream::iter(objects).map(store).buffer_unordered(OBJECTS_AT_ONCE).try_collect().await
+        stream::iter(all).map(store).buffer_unordered(OBJECTS_AT_ONCE).try_collect().await
     }
 
     /// Stores again each object that a listing lacks, or shows with another size.
     pub async fn mend_listed(self: &Arc<Self>, archive: &Archive) -> io::Result<()> {
         for store in stores(archive) {
-            let listed = sizes(&store, self.run.id).await.map_err(io::Error::other)?;
-            let mut lost = self.objects().await?;
-            lost.retain(|it| listed.get(&it.offset) != Some(&it.len.into()));
+            let listed = listed(&store, self.run.id).await.map_err(io::Error::other)?;
+            let mut lost = self.stored().await?;
+            lost.retain(|it| !listed.contains(&it.name_and_size(self.run.id)));
             self.mend(store, lost).await?;
         }
         Ok(())
     }
 
-    /// Reads an object from each store, and stores it again where it is bad.
+    /// Reads an object from each store, and stores it again where it is bad. A group's parity is read
+    /// with its first member.
     pub async fn mend_read(self: &Arc<Self>, archive: &Archive, object: Object) -> io::Result<()> {
-        let (name, size) = (object_name(self.run.id, object), u64::from(object.len));
+        let outline = self.fetch_outline().await?;
         for store in stores(archive) {
-            match store.fetch(&name, size, move |it| is_object(object, &it).then_some(())).await {
-                Err(lost) if lost.is_loss() => self.mend(store, vec![object]).await?,
-                read => read.map_err(io::Error::other)?,
+            let group = Group::all(self.run, outline).find(|it| it.members[0] == object);
+            for stored in [Stored::Object(object)].into_iter().chain(group.map(Stored::Parity)) {
+                let hash = match stored {
+                    Stored::Object(object) => object.hash.into(),
+                    Stored::Parity(_) => {
+                        let parity = self.content(&stored).await?;
+                        kestrel_net::blocking(move || blake3::hash(&parity)).await
+                    }
+                };
+                let (name, size) = stored.name_and_size(self.run.id);
+                let check = move |it: Bytes| (blake3::hash(&it) == hash).then_some(());
+                match store.fetch(&name, size, check).await {
+                    Err(lost) if lost.is_loss() => self.mend(store.clone(), vec![stored]).await?,
+                    read => read.map_err(io::Error::other)?,
+                }
             }
         }
         Ok(())
     }
 
-    async fn mend(self: &Arc<Self>, store: Archive, lost: Vec<Object>) -> io::Result<()> {
+    async fn mend(self: &Arc<Self>, store: Archive, lost: Vec<Stored>) -> io::Result<()> {
         if let Some(first) = lost.first() {
-            let (count, first) = (lost.len(), object_name(self.run.id, *first));
+            let (count, first) = (lost.len(), first.name_and_size(self.run.id).0);
             tracing::warn!(
                 count,
                 first,

@@ -14,16 +14,16 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use kestrel_machine::{
-    decode,
-    runs::{Object, Run},
-};
+use kestrel_machine::runs::{Object, Run};
 use kestrel_net::blocking;
 use parking_lot::Mutex;
 
 use crate::{
+    Remote,
+    filter::{self, KeyHash},
     folder::{Shared, check_room},
     format::{CHECKSUM_BYTES, ObjectRange, Outline},
+    parity::Group,
 };
 
 /// Half of the calls that an archive takes at once, so that a read which waits gets a turn.
@@ -42,10 +42,22 @@ pub struct RunFile {
     seen: Mutex<HashSet<u64>>,
     /// Many reads may lack one object, and only the first fetches it.
     fetching: [tokio::sync::Mutex<()>; 64],
+    rebuilding: tokio::sync::Mutex<()>,
 }
 
 pub(crate) fn is_object(object: Object, bytes: &[u8]) -> bool {
     blake3::hash(bytes) == object.hash
+}
+
+/// It may fill any part of `bytes`, or none.
+fn read_if_cached(file: &File, bytes: &mut [u8], offset: u64) {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::io::{ReadWriteFlags, preadv2};
+        preadv2(file, &mut [io::IoSliceMut::new(bytes)], offset, ReadWriteFlags::NOWAIT).ok();
+    }
+    #[cfg(not(target_os = "linux"))]
+    file.read_at(bytes, offset).ok();
 }
 
 impl RunFile {
@@ -66,6 +78,7 @@ impl RunFile {
             is_whole: marker.try_exists()?.into(),
             seen: Mutex::default(),
             fetching: std::array::from_fn(|_| Default::default()),
+            rebuilding: Default::default(),
         })
     }
 
@@ -98,8 +111,33 @@ impl RunFile {
         self.read_if_written(object.offset, object.len).filter(|it| is_object(object, it))
     }
 
-    /// From this disk if that has it whole. Otherwise it is fetched, and written there.
+    pub(crate) fn remote(&self) -> io::Result<&Remote> {
+        self.shared.remote()
+    }
+
+    /// As [`Self::stored_object`], and one that nobody has is rebuilt from its parity.
     pub(crate) async fn object(self: &Arc<Self>, object: Object) -> io::Result<Bytes> {
+        let lost = match self.stored_object(object).await {
+            Err(lost) if lost.kind() == io::ErrorKind::NotFound => lost,
+            fetched => return fetched,
+        };
+        let (_turn, this) = (self.rebuilding.lock().await, self.clone());
+        if let Some(bytes) = blocking(move || this.read_object(object)).await {
+            return Ok(bytes);
+        }
+        let groups = self.outline.get().into_iter().flat_map(|it| Group::all(self.run, it));
+        let group = groups.filter(|it| it.members.contains(&object)).last();
+        match self.rebuild(group.unwrap_or(Group::of_outline(self.run)), object).await {
+            Ok(bytes) => {
+                tracing::warn!(error = %lost, "rebuilt an object of a run from its parity");
+                self.keep(object, bytes).await
+            }
+            Err(why) => Err(io::Error::new(why.kind(), format!("{lost}, and {why}"))),
+        }
+    }
+
+    /// From this disk if that has it whole. Otherwise it is fetched, and written there.
+    pub(crate) async fn stored_object(self: &Arc<Self>, object: Object) -> io::Result<Bytes> {
         let _turn = self.fetching[usize::from(object.hash[0]) % self.fetching.len()].lock().await;
         let this = self.clone();
         if let Some(bytes) = blocking(move || this.read_object(object)).await {
@@ -108,8 +146,11 @@ impl RunFile {
         if self.is_whole() {
             tracing::warn!(path = %self.path.display(), object.offset, "a run is damaged on this disk");
         }
-        let (this, bytes) =
-            (self.clone(), self.shared.remote()?.object(self.run.id, object).await?);
+        self.keep(object, self.remote()?.object(self.run.id, object).await?).await
+    }
+
+    async fn keep(self: &Arc<Self>, object: Object, bytes: Bytes) -> io::Result<Bytes> {
+        let this = self.clone();
         let write = move || {
             check_room(&this.file, bytes.len() as u64)?;
             this.file.write_all_at(&bytes, object.offset)?;
@@ -128,7 +169,7 @@ impl RunFile {
     }
 
     fn keep_outline(&self, object: &[u8]) -> &Outline {
-        self.outline.get_or_init(|| decode(&object[..object.len() - CHECKSUM_BYTES]))
+        self.outline.get_or_init(|| Outline::of_object(object))
     }
 
     /// All its objects, in the order of the file.
@@ -147,15 +188,27 @@ impl RunFile {
         let (this, Object { offset, len, .. }) = (self.clone(), self.run.outline);
         let object = match self.read_object(self.run.outline) {
             Some(object) => object,
-            None => self.shared.remote()?.wait(async move {
+            None => self.remote()?.wait(async move {
                 let check = |bytes: Bytes| Some(bytes).filter(|it| is_object(this.run.outline, it));
-                match this.shared.remote()?.block(this.run.id, (offset, len), check).await {
+                match this.remote()?.block(this.run.id, (offset, len), check).await {
                     Some(object) => Ok(object),
                     None => this.object(this.run.outline).await,
                 }
             })?,
         };
         Ok(self.keep_outline(&object))
+    }
+
+    /// Whether what is in memory shows that this run lacks the key. If the filter's block is not in the
+    /// kernel's cache, this starts reading it.
+    pub(crate) fn rules_out_at_once(&self, table: &str, key: &[u8]) -> bool {
+        let Some(outline) = self.outline.get() else { return false };
+        let Some(part) = outline.part_for(table, key) else { return true };
+        let (hash, mut block) = (KeyHash::new(self.run.id, key), [0; filter::BLOCK_BYTES]);
+        let span = hash.span_in(part.filter);
+        let offset = outline.objects[span.object as usize].offset + u64::from(span.offset);
+        read_if_cached(&self.file, &mut block, offset);
+        span.is_block(self.run.id, &block) && !hash.passes(&block)
     }
 
     /// A block's content. It may block.
@@ -167,9 +220,8 @@ impl RunFile {
             return Ok(content);
         }
         let this = self.clone();
-        self.shared.remote()?.wait(async move {
-            if let Some(content) = this.shared.remote()?.block(id, (offset, span.len), check).await
-            {
+        self.remote()?.wait(async move {
+            if let Some(content) = this.remote()?.block(id, (offset, span.len), check).await {
                 return Ok(content);
             }
             let (object, start) = (this.object(object).await?, span.offset as usize);

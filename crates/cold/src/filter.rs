@@ -5,7 +5,7 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::format::{CHECKSUM_BYTES, ObjectRange};
 
-const BLOCK_BYTES: usize = 128;
+pub const BLOCK_BYTES: usize = 128;
 const CONTENT_BYTES: usize = BLOCK_BYTES - CHECKSUM_BYTES;
 /// That is 16 bits for each.
 const KEYS_PER_BLOCK: usize = CONTENT_BYTES / 2;

@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use kestrel_machine::runs::Object;
+use kestrel_machine::{decode, runs::Object};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -45,6 +45,17 @@ pub struct Outline {
 }
 
 impl Outline {
+    /// `object` must have its hash.
+    pub fn of_object(object: &[u8]) -> Self {
+        decode(&object[..object.len() - CHECKSUM_BYTES])
+    }
+
+    /// The only part that can have this key.
+    pub fn part_for(&self, table: &str, key: &[u8]) -> Option<&Part> {
+        let parts = self.tables.get(table)?;
+        parts.get(parts.partition_point(|it| *it.last < *key)).filter(|it| *it.first <= *key)
+    }
+
     pub fn filters(&self) -> Vec<Object> {
         let mut numbers = Vec::from_iter(self.tables.values().flatten().map(|it| it.filter.object));
         numbers.sort_unstable();
@@ -65,8 +76,11 @@ impl ObjectRange {
 
     /// The content of the block at this span, unless `block` is something else.
     pub fn check(self, id: u64, block: Bytes) -> Option<Bytes> {
-        let (content, checksum) = block.split_last_chunk()?;
-        (*checksum == self.checksum(id, content)).then(|| block.slice(..content.len()))
+        self.is_block(id, &block).then(|| block.slice(..block.len() - CHECKSUM_BYTES))
+    }
+
+    pub fn is_block(self, id: u64, block: &[u8]) -> bool {
+        block.split_last_chunk().is_some_and(|(content, sum)| *sum == self.checksum(id, content))
     }
 
     fn checksum(self, id: u64, content: &[u8]) -> [u8; CHECKSUM_BYTES] {

@@ -13,6 +13,7 @@
 //! | `reading` | finds and scans rows in it |
 //! | `remote` | fills holes from other replicas or the archive |
 //! | `archived` | stores runs in the archive, and checks them there |
+//! | `parity` | rebuilds an object that the archive has lost |
 //! | `folder` | all the runs on this disk |
 //! | `tables` | hot and cold rows together |
 //! | `upkeep` | what each replica does in the background |
@@ -35,6 +36,7 @@ mod file;
 mod filter;
 mod folder;
 mod format;
+mod parity;
 mod reading;
 mod remote;
 mod tables;

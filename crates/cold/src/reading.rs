@@ -21,9 +21,7 @@ impl RunFile {
 
     /// The page that has this key, if any does.
     fn page_for(self: &Arc<Self>, table: &str, key: &[u8]) -> io::Result<Option<Bytes>> {
-        let parts = self.parts(table)?;
-        let part = parts.get(parts.partition_point(|part| *part.last < *key));
-        let Some(part) = part.filter(|part| *part.first <= *key) else { return Ok(None) };
+        let Some(part) = self.outline()?.part_for(table, key) else { return Ok(None) };
         let hash = KeyHash::new(self.run.id, key);
         if !hash.passes(&self.block(hash.span_in(part.filter))?) {
             return Ok(None);
@@ -67,9 +65,11 @@ impl<'a> Cursor<'a> {
         if let Some(value) = self.find_in(self.rest.clone(), key) {
             return Ok(Some(value));
         }
+        // The disk gets all the reads of filters at once, so their number hardly adds to the wait.
+        let runs = self.runs.iter().rev().filter(|run| !run.rules_out_at_once(self.table, key));
         // The newest come first. One that cannot be read matters only if no other has the row.
         let mut absent = Ok(None);
-        for run in self.runs.iter().rev() {
+        for run in Vec::from_iter(runs) {
             match run.page_for(self.table, key).map(|page| self.find_in(page?, key)) {
                 Ok(None) => {}
                 Err(error) => absent = Err(error),

@@ -86,19 +86,27 @@ impl Remote {
         None
     }
 
-    /// The archive comes first, which spares the other replicas. An error of the kind `NotFound` means
-    /// that it has lost the object.
+    /// From the archive. An error of the kind `NotFound` means that it has lost the object.
+    pub(crate) async fn fetch(
+        &self,
+        name: &str,
+        size: u64,
+        check: impl Fn(Bytes) -> Option<Bytes> + Clone + Send + 'static,
+    ) -> io::Result<Bytes> {
+        let archive = self.archive.as_ref();
+        let archive = archive.ok_or(io::Error::other("this replica's config names no archive"))?;
+        archive.fetch(name, size, check).await.map_err(|error| match error.is_loss() {
+            true => io::Error::new(io::ErrorKind::NotFound, error),
+            false => io::Error::other(error),
+        })
+    }
+
+    /// As [`Self::fetch`], which spares the other replicas, or else from one of those.
     pub(crate) async fn object(&self, id: u64, object: Object) -> io::Result<Bytes> {
         let check = move |bytes: Bytes| Some(bytes).filter(|it| is_object(object, it));
-        let error = match &self.archive {
-            None => io::Error::other("this replica's config names no archive"),
-            Some(it) => {
-                match it.fetch(&object_name(id, object), u64::from(object.len), check).await {
-                    Ok(bytes) => return Ok(bytes),
-                    Err(lost) if lost.is_loss() => io::Error::new(io::ErrorKind::NotFound, lost),
-                    Err(away) => io::Error::other(away),
-                }
-            }
+        let error = match self.fetch(&object_name(id, object), object.len.into(), check).await {
+            Ok(bytes) => return Ok(bytes),
+            Err(error) => error,
         };
         let call = ReadRun { id, offset: object.offset, len: object.len };
         for peer in self.peers() {

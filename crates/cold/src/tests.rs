@@ -6,6 +6,7 @@ use bytes::Bytes;
 use kestrel_archive::testing::{Fault, Memory};
 use kestrel_disk::{Slice, Store};
 use kestrel_machine::{MemoryTables, ReadTables, Table, runs};
+use kestrel_node::Health;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tempfile::TempDir;
 use tokio_util::sync::CancellationToken;
@@ -179,16 +180,41 @@ async fn a_run_takes_the_hot_rows_and_a_new_key_needs_only_its_filters() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_row_that_cannot_be_read_is_never_taken_for_an_absent_one() {
     let mut world = World::with_a_run().await;
-    let names = Vec::from_iter(world.archive.objects().keys().cloned());
-    for name in names {
-        let whole = world.archive.objects()[&name].clone();
-        let flipped = Bytes::from_iter(whole.iter().map(|byte| byte ^ 1));
-        world.archive.objects().insert(name.clone(), flipped);
+    let whole = world.archive.objects().clone();
+    for name in whole.keys().filter(|it| !is_parity(it)) {
+        world.archive.objects().retain(|name, _| !is_parity(name));
+        world.archive.objects().insert(name.clone(), flipped(&whole[name]));
         world.lose_files();
         let lost = world.model.keys().find(|(table, key)| world.get(*table, key).is_none());
-        assert!(lost.is_some() && world.cold.problem().unwrap().contains(&name), "{name}");
+        assert!(lost.is_some() && world.cold.problem().unwrap().contains(name), "{name}");
         assert!(world.catch_up().await.is_err());
-        world.archive.objects().insert(name, whole);
+        *world.archive.objects() = whole.clone();
+    }
+}
+
+fn is_parity(name: &str) -> bool {
+    name.contains("parity")
+}
+
+fn flipped(bytes: &[u8]) -> Bytes {
+    bytes.iter().map(|byte| byte ^ 1).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn any_one_object_that_nobody_has_is_rebuilt_and_archived_again() {
+    let mut world = World::with_a_run().await;
+    let (archive, whole) = (world.archive.archive("chain"), world.archive.objects().clone());
+    for (name, bytes) in &whole {
+        for damaged in [Some(flipped(bytes)), None] {
+            world.archive.objects().remove(name);
+            world.archive.objects().extend(damaged.map(|it| (name.clone(), it)));
+            world.lose_files();
+            assert_eq!(find_loss(&archive, &[world.cold.served()[0].run]).await, Ok(None));
+            world.check(1);
+            world.catch_up().await.unwrap();
+        }
+        world.cold.served()[0].mend_listed(&archive).await.unwrap();
+        assert!(*world.archive.objects() == whole, "{name}");
     }
 }
 
@@ -211,8 +237,9 @@ async fn each_loss_in_the_archive_is_found_and_mended_from_the_disk() {
     let world = World::with_a_run().await;
     let (archive, run) = (world.archive.archive("chain"), world.cold.served()[0].clone());
     let whole = world.archive.objects().clone();
-    for (name, bytes) in &whole {
+    for (name, bytes) in whole.iter().filter(|(name, _)| !is_parity(name)) {
         for cut in [None, Some(bytes.slice(1..))] {
+            world.archive.objects().retain(|name, _| !is_parity(name));
             assert_eq!(find_loss(&archive, &[run.run]).await, Ok(None));
             world.archive.objects().remove(name);
             world.archive.objects().extend(cut.map(|cut| (name.clone(), cut)));
@@ -227,4 +254,20 @@ async fn each_loss_in_the_archive_is_found_and_mended_from_the_disk() {
         run.mend_read(&archive, due.unwrap().unwrap().1).await.unwrap();
     }
     assert!(*world.archive.objects() == whole);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_status_shows_at_once_what_the_tables_of_a_copy_lack() {
+    let (empty, mut copied) = (World::new(0).await, World::with_a_run().await);
+    copied.lose_files();
+    copied.set_away(true);
+    let tables = Arc::new(parking_lot::Mutex::new(empty.cold.clone()));
+    let (health, present) =
+        (Health::new("ledger-1", kestrel_protocol::Role::Ledger), tables.clone());
+    let mut keeping = std::pin::pin!(crate::keep(move || present.lock().clone(), &health));
+    assert!(futures::poll!(&mut keeping).is_pending());
+    let lacking = || health.status().details.remove("coldRunsToFetch");
+    assert_eq!(lacking(), None);
+    *tables.lock() = copied.cold.clone();
+    assert_eq!(lacking(), Some(1.into()));
 }

@@ -6,7 +6,7 @@ use std::{io, sync::Arc, time::Duration};
 use futures::future::join3;
 use kestrel_machine::runs::Object;
 use kestrel_net::{blocking, next_tick, unix_ms};
-use kestrel_node::Health;
+use kestrel_node::{Health, Probe};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -20,7 +20,19 @@ const SHORTEST_PASS: Duration = Duration::from_secs(60);
 const SCRUBBED_BYTES_PER_SECOND: u64 = 4 << 20;
 
 /// `tables` gives the replica's present ones, which a copy replaces.
-pub async fn keep(tables: impl Fn() -> Arc<ColdTables>, health: &Health) -> ! {
+pub async fn keep(
+    tables: impl Fn() -> Arc<ColdTables> + Clone + Send + Sync + 'static,
+    health: &Health,
+) -> ! {
+    // `reopen` trusts a replica that lacks no run, so the count must never be from before a copy.
+    let present = tables.clone();
+    let count: Arc<Probe> = Arc::new(move || {
+        let runs = present().served();
+        let lacking = runs.iter().filter(|run| !run.is_whole()).count();
+        let counts = [("coldRuns", runs.len()), ("coldRunsToFetch", lacking)];
+        counts.into_iter().filter(|it| it.1 > 0).map(|(key, count)| (key, count.into())).collect()
+    });
+    health.probe_with(&count);
     let problems: [Mutex<Option<String>>; 2] = Default::default();
     let note = |job: usize, result: io::Result<()>| {
         let (problem, mut last) = (result.err().map(|it| it.to_string()), problems[job].lock());
@@ -53,12 +65,10 @@ pub async fn keep(tables: impl Fn() -> Arc<ColdTables>, health: &Health) -> ! {
     let report = async {
         loop {
             let cold = tables();
-            let lacking = cold.served().iter().filter(|run| !run.is_whole()).count();
-            health.set("coldRuns", Some(cold.served().len()).filter(|count| *count > 0));
-            health.set("coldRunsToFetch", Some(lacking).filter(|count| *count > 0));
             let waits = cold.problem().map(|why| format!("waits for old rows: {why}"));
             let fails = problems.iter().find_map(|problem| problem.lock().clone());
             let problem = waits.or(fails.map(|why| format!("cannot keep its old rows: {why}")));
+            metrics::gauge!("kestrel_raft_cold_failing").set(u8::from(problem.is_some()));
             health.set("coldProblem", problem.map(|it| format!("{} {it}", health.status().name)));
             drop(cold);
             next_tick(POLL).await;

@@ -9,6 +9,8 @@ mod lanes;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
+/// What must follow the last message, so that every block of the sponge can be read whole.
+pub const SLACK_BYTES: usize = 136;
 /// The largest buffer that a thread keeps for its next messages.
 const SPARE_BYTES: usize = 1 << 20;
 
@@ -34,28 +36,35 @@ impl Messages {
             write(item, &mut bytes);
             ends.push(bytes.len());
         }
-        #[cfg(target_arch = "x86_64")]
-        bytes.extend_from_slice(&[0; lanes::SLACK]);
+        bytes.extend_from_slice(&[0; SLACK_BYTES]);
         Self { ends, bytes }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
-        let starts = [0].into_iter().chain(self.ends.iter().copied());
-        starts.zip(&self.ends).map(|(start, end)| &self.bytes[start..*end])
+        each(&self.bytes, &self.ends)
     }
 
     pub fn hashes(&self) -> Vec<B256> {
-        #[cfg(target_arch = "x86_64")]
-        if self.ends.len() > 1 && crate::choice::allows_own_code() {
-            if let Some(simd) = pulp::x86::V4::try_new().filter(|_| crate::choice::allows_avx512())
-            {
-                return lanes::hash_all(simd, &self.bytes, &self.ends);
-            } else if let Some(simd) = pulp::x86::V3::try_new() {
-                return lanes::hash_all(simd, &self.bytes, &self.ends);
-            }
-        }
-        self.iter().map(keccak256).collect()
+        keccak_all(&self.bytes, &self.ends)
     }
+}
+
+fn each<'a>(bytes: &'a [u8], ends: &'a [usize]) -> impl Iterator<Item = &'a [u8]> {
+    [0].into_iter().chain(ends.iter().copied()).zip(ends).map(|(start, end)| &bytes[start..*end])
+}
+
+/// The hash of each message. They lie end to end in `bytes`, stop at `ends`, and are followed by at least
+/// [`SLACK_BYTES`] of anything.
+pub fn keccak_all(bytes: &[u8], ends: &[usize]) -> Vec<B256> {
+    #[cfg(target_arch = "x86_64")]
+    if ends.len() > 1 && crate::choice::allows_own_code() {
+        if let Some(simd) = pulp::x86::V4::try_new().filter(|_| crate::choice::allows_avx512()) {
+            return lanes::hash_all(simd, bytes, ends);
+        } else if let Some(simd) = pulp::x86::V3::try_new() {
+            return lanes::hash_all(simd, bytes, ends);
+        }
+    }
+    each(bytes, ends).map(keccak256).collect()
 }
 
 impl Drop for Messages {

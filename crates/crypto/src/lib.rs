@@ -15,7 +15,7 @@ mod signatures;
 
 pub use addresses::addresses_of_known_keys;
 pub use choice::use_only_libraries;
-pub use keccak::{Messages, keccak_each};
+pub use keccak::{Messages, SLACK_BYTES, keccak_all, keccak_each};
 pub use prefetch::{prefetch, prefetch_line, prefetch_start};
 pub use recovery::{Signed, recover_key, recover_keys};
 pub use signatures::{Claim, are_all_true, fewest_claims};

@@ -15,11 +15,14 @@ pub fn prefetch_start(bytes: &[u8]) {
 }
 
 /// Asks the processor for the cache line at `address`, and does not wait for it.
+///
+/// It goes only as far as the second cache. AMD's processors drop most of a long run of requests for
+/// the first. See `journal/waves.md`.
 #[inline]
 pub fn prefetch_line(address: *const i8) {
     #[cfg(target_arch = "x86_64")]
     if let Some(sse) = pulp::core_arch::x86::Sse::try_new() {
-        sse._mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address);
+        sse._mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(address);
     }
     let _ = address;
 }

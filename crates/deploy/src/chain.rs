@@ -17,7 +17,7 @@ use kestrel_protocol::{
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use super::{
-    Banks, LimitSpec, Millis, MillisRange, Placement,
+    AccessSpec, Banks, LimitSpec, Millis, MillisRange, Placement,
     banks::USUAL_CASH,
     contract::ContractSpec,
     participants::OwnKeys,
@@ -35,6 +35,13 @@ const SHORTEST_BLOCK: Millis = Millis(10);
 #[serde(default, deny_unknown_fields)]
 pub struct ChainSpec {
     pub id: u64,
+    /// Whether each wallet and bank sees only its own business. It cannot change, and rules out most
+    /// dapps, so it is off unless customers need it: `journal/a-private-chain.md`. Beyond loopback a new
+    /// chain must say.
+    #[serde(skip_serializing_if = "is_not_true")]
+    pub private: Option<bool>,
+    #[serde(skip_serializing_if = "AccessSpec::is_empty")]
+    pub access: AccessSpec,
     pub block_time: Millis,
     pub proof_latency: MillisRange,
     pub hold_time: Millis,
@@ -74,6 +81,8 @@ impl Default for ChainSpec {
     fn default() -> Self {
         Self {
             id: 7447,
+            private: None,
+            access: AccessSpec::default(),
             block_time: Millis(2_000),
             proof_latency: MillisRange(Millis(15_000), Millis(15_000)),
             hold_time: Millis(60_000),
@@ -151,9 +160,30 @@ impl ChainSpec {
         }
         for (address, contract) in &self.contracts {
             ensure!(*address != blocked::ADDRESS, "contracts.{address}: it lists blocked wallets");
+            ensure!(
+                *address != Genesis::ACCESS,
+                "contracts.{address}: it is for a private chain's rights"
+            );
             contract.account(*address).with_context(|| format!("contracts.{address}"))?;
         }
-        Ok(())
+        ensure!(self.is_private() || self.access.is_empty(), "access: it needs private = true");
+        self.contract_of_rights().map(drop)
+    }
+
+    pub fn is_private(&self) -> bool {
+        self.private == Some(true)
+    }
+
+    fn contract_of_rights(&self) -> anyhow::Result<Option<GenesisAccount>> {
+        let account = || self.access.account(self.single_officer, self.dev_wallets > 0);
+        self.is_private().then(account).transpose().context("access")
+    }
+
+    /// The officers of a private chain that genesis gives no coin.
+    pub fn unfunded_officers(&self) -> impl Iterator<Item = &Address> {
+        let has_coin =
+            |it| self.accounts.get(it).is_some_and(|it| coins(it).is_ok_and(|it| !it.is_zero()));
+        self.access.officers.iter().filter(move |it| !self.dev_accounts && !has_coin(*it))
     }
 
     /// Gives `params` the price and the limits that this names.
@@ -233,7 +263,8 @@ impl ChainSpec {
     pub fn funds_known_keys(&self) -> anyhow::Result<bool> {
         let known = wallet::DEV_KEYS.into_iter().map(wallet::address_of);
         let known = known.collect::<anyhow::Result<Vec<_>>>()?;
-        let is_listed = known.iter().any(|address| self.accounts.contains_key(address));
+        let is_listed =
+            self.accounts.keys().chain(self.access.holders()).any(|it| known.contains(it));
         Ok(self.dev_accounts || self.dev_wallets > 0 || is_listed)
     }
 
@@ -244,6 +275,11 @@ impl ChainSpec {
             "contracts differ from those in this chain's genesis, and cannot change"
         );
         ensure!(
+            self.is_private() == existing.is_private(),
+            "private is {} in this chain's genesis, and cannot change",
+            existing.is_private()
+        );
+        ensure!(
             self.single_officer == existing.single_officer,
             "single_officer is {} in this chain's genesis, and cannot change",
             existing.single_officer
@@ -252,6 +288,7 @@ impl ChainSpec {
             "proof_latency" | "hold_time" | "settle_within" | "min_gas_price" | "limits" => {
                 " there. Leave it as it was, and use `kestrel operator amend`"
             }
+            "access" => " there. Leave it as it was, and use `kestrel access`",
             _ => "",
         };
         let (asked, existing) = (toml::Table::try_from(self)?, toml::Table::try_from(existing)?);
@@ -268,6 +305,10 @@ impl ChainSpec {
             },
         }
     }
+}
+
+fn is_not_true(choice: &Option<bool>) -> bool {
+    *choice != Some(true)
 }
 
 /// One address has many spellings, and a map of addresses would keep only one of their values.
@@ -404,6 +445,7 @@ impl ChainSecrets {
             let account = accounts.entry(*address).or_default();
             *account = GenesisAccount { balance: account.balance, ..contract.account(*address)? };
         }
+        accounts.extend(self.chain.contract_of_rights()?.map(|it| (Genesis::ACCESS, it)));
         Ok(accounts)
     }
 }

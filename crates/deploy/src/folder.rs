@@ -123,6 +123,7 @@ impl Placement {
             reference: self.reference,
             past_state: self.past_state,
             wallet_index: self.wallet_index,
+            wallet_index_retain: None,
             rests_when_idle: self.rests_when_idle,
             public: self.public_port.map(|port| PublicConfig {
                 listen: listen(port),
@@ -354,6 +355,7 @@ impl Folder {
             participant: node.participant,
         });
         Cluster {
+            private: secrets.chain.is_private(),
             version: Cluster::VERSION,
             chain_id: genesis.params.chain_id,
             gateway: gateway::ADDRESS,

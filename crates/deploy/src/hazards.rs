@@ -17,6 +17,10 @@ const OTHERS_TOKENS: &str = "whoever has this folder could spend any bank's cash
 const NO_ARCHIVE: &str = "there is no [archive], so the replicas hold no lease, and hosts that were \
                           replaced or come back from old images could serve as a second chain";
 
+const NO_CHOICE: &str = "[chain] does not say whether it is private, and that can never change; with \
+                         `private = false` anybody who reaches an rpc node reads every balance and \
+                         payment, and `private = true` is described in docs/private.md";
+
 /// Refuses the hazards that `nodes` would bring in, unless they are `allowed`, and returns the rest as
 /// warnings. `before` is empty for a new chain. A chain that has a hazard must stay manageable.
 pub fn check(
@@ -48,6 +52,14 @@ pub fn check(
         let was_local = before.iter().all(is_on_loopback);
         if was_local { &mut refused } else { &mut warnings }.push(NO_ARCHIVE.into());
     }
+    if chain.private.is_none() && before.is_empty() && (is_open || !is_local) {
+        refused.push(NO_CHOICE.into());
+    }
+    warnings.extend(chain.unfunded_officers().filter(|_| before.is_empty()).map(|officer| {
+        format!(
+            "the officer {officer} has no coin for gas, and can change no right until it is paid"
+        )
+    }));
     if !chain.funds_anybody() {
         if before.is_empty() && !is_local { &mut refused } else { &mut warnings }.push(
             "no account is funded, so nobody can ever pay for gas, not even to claim a deposit; a \

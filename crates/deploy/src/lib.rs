@@ -13,6 +13,7 @@
 // The standard macros panic on a closed pipe.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
+mod access;
 mod appointment;
 pub mod archive_url;
 mod banks;
@@ -35,6 +36,7 @@ mod timing;
 mod tokens;
 pub mod voters;
 
+pub use access::AccessSpec;
 pub use banks::Banks;
 pub use chain::{ChainSpec, random_key};
 pub use description::Description;

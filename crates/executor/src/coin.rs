@@ -2,11 +2,13 @@
 
 use alloy_consensus::{Transaction, TxEnvelope};
 use alloy_eips::eip2930::AccessListItem;
-use alloy_primitives::{Address, U256};
+use alloy_primitives::Address;
 use kestrel_rules::meter::{self, Work};
-use kestrel_rules::{AccountView, BlockEnv, Executed, evm, validate};
+use kestrel_rules::words::{checked_add, checked_sub, is_less, word};
+use kestrel_rules::{BlockEnv, Executed, evm, validate};
 
-use crate::overlay::Access;
+use crate::cells::Value;
+use crate::run::Ran;
 
 /// An access list may carry a payment's ID and a time of acceptance. This is room for a few more.
 const MOST_LISTED: Work = 16;
@@ -25,85 +27,85 @@ pub(crate) fn access_list(tx: &TxEnvelope) -> &[AccessListItem] {
 /// None of it depends on the state.
 #[derive(Clone, Copy)]
 pub(crate) struct Coin {
-    /// The sender and the recipient.
-    parties: [Address; 2],
-    max_cost: U256,
-    /// The fee and the value.
-    spent: U256,
-    value: U256,
-    /// From the recipient to the sender, once the value has arrived.
-    payout: U256,
+    /// It covers the value and any fee, so those cannot overflow.
+    max_cost: u128,
+    value: u128,
+    price: u128,
 }
 
 impl Coin {
-    pub fn new(
-        env: &BlockEnv,
-        parties: [Address; 2],
-        tx: &TxEnvelope,
-        gas_used: u64,
-        payout: U256,
-    ) -> Self {
-        let fee = U256::from(tx.effective_gas_price(Some(env.base_fee()))) * U256::from(gas_used);
-        let value = tx.value();
-        Self {
-            parties,
-            max_cost: validate::max_cost(tx),
-            spent: fee.saturating_add(value),
-            value,
-            payout,
-        }
-    }
-
-    pub fn record(&self, executed: &mut Executed) {
-        let [sender, recipient] = self.parties;
-        executed.record_balance(sender, self.spent, self.payout);
-        executed.record_balance(recipient, self.payout, self.value);
-    }
-
-    /// Notes the writes to the first two `accounts`, which are the sender and the recipient. `None`, and
-    /// no write, if either lacks the funds, or the sender is not an ordinary wallet.
+    /// `None` for amounts that no real transaction has, which are left to the EVM.
     #[inline]
-    pub fn settle(&self, accounts: &mut [Access<Address>]) -> Option<()> {
-        let [sender, recipient, ..] = accounts else { return None };
-        ([sender.key.key, recipient.key.key] == self.parties).then_some(())?;
-        let (mut payer, mut payee) = (sender.found, recipient.found);
+    pub fn of(env: &BlockEnv, tx: &TxEnvelope) -> Option<Self> {
+        Some(Self {
+            max_cost: validate::max_cost(tx).try_into().ok()?,
+            value: tx.value().try_into().ok()?,
+            price: tx.effective_gas_price(Some(env.base_fee())),
+        })
+    }
+
+    /// Completes `executed`, and leaves in `accounts` what becomes of its two `parties`, the sender and the
+    /// recipient. The latter pays `payout` back once the value has arrived. `None` if either lacks the
+    /// funds, or the sender is not an ordinary wallet.
+    #[inline(always)]
+    pub fn settle(
+        &self,
+        env: &BlockEnv,
+        ([sender, recipient], accounts): ([Address; 2], &mut [Value; 2]),
+        payout: u128,
+        mut executed: Executed,
+    ) -> Option<Ran> {
+        let ([payer, payee], gas) = (accounts, u128::from(executed.gas_used));
         // One with no coin at all would be a new account, which is more work.
-        (payer.balance >= self.max_cost && !payer.balance.is_zero() && !payer.has_code())
-            .then_some(())?;
+        (!is_less(payer.word, word(self.max_cost.max(1))) && payer.code == 0).then_some(())?;
+        let (spent, tip) =
+            (self.price * gas + self.value, (self.price - u128::from(env.base_fee())) * gas);
         payer.nonce += 1;
-        payer.balance = (payer.balance - self.spent).checked_add(self.payout)?;
-        payee.balance = payee.balance.checked_add(self.value)?.checked_sub(self.payout)?;
-        sender.written = Some(payer);
-        recipient.written = (self.value != self.payout).then_some(payee);
-        Some(())
+        payer.word = checked_add(checked_sub(payer.word, spent)?, payout)?;
+        payee.word = checked_sub(checked_add(payee.word, self.value)?, payout)?;
+        executed.record_coin(sender, spent, payout);
+        executed.record_coin(recipient, payout, self.value);
+        executed.record_coin(env.params.operator, 0, tip);
+        Some(Ran { executed, tip: word(tip), is_on_evm: false })
     }
 }
 
-/// The recipient, if `tx` is a payment provided that this has no code.
-pub(crate) fn payee(sender: Address, tx: &TxEnvelope) -> Option<Address> {
-    // Every precompile's address is below 2^16.
-    let is_plain = tx.input().is_empty() && work_of_list(tx).is_some();
-    tx.to().filter(|to| is_plain && *to != sender && to[..18] != [0; 18])
+/// A transaction that is a payment, provided that its recipient has no code.
+#[derive(Clone, Copy)]
+pub(crate) struct Payment {
+    pub to: Address,
+    gas_used: u32,
+    work_of_list: u32,
 }
 
-/// All that a payment's result takes from the state. `None` if the payee has code.
-#[inline]
-pub(crate) fn is_payee_new(payee: &AccountView) -> Option<bool> {
-    (!payee.has_code()).then(|| payee.nonce == 0 && payee.balance.is_zero())
-}
-
-pub(crate) fn payment(
-    env: &BlockEnv,
-    [sender, payee]: [Address; 2],
-    tx: &TxEnvelope,
-    is_payee_new: bool,
-) -> (Executed, Coin) {
-    let mut executed = Executed::payment(payee, tx.value(), is_payee_new && !tx.value().is_zero());
-    if let Some(work @ 1..) = work_of_list(tx) {
-        executed.gas_used = evm::gas_used(evm::initial_gas(tx), 0, 0);
-        executed.work += work;
+impl Payment {
+    #[inline]
+    pub fn of(sender: Address, tx: &TxEnvelope) -> Option<Self> {
+        // Every precompile's address is below 2^16.
+        let to =
+            tx.to().filter(|to| tx.input().is_empty() && *to != sender && to[..18] != [0; 18])?;
+        let work_of_list = work_of_list(tx)?.try_into().ok()?;
+        let gas_used = match work_of_list {
+            0 => evm::TRANSFER_GAS,
+            _ => evm::gas_used(evm::initial_gas(tx), 0, 0),
+        };
+        Some(Self { to, gas_used: gas_used.try_into().ok()?, work_of_list })
     }
-    let coin = Coin::new(env, [sender, payee], tx, executed.gas_used, U256::ZERO);
-    coin.record(&mut executed);
-    (executed, coin)
+
+    /// As [`Coin::settle`]. `None` too if the payee has code.
+    #[inline(always)]
+    pub fn settle(
+        &self,
+        env: &BlockEnv,
+        (sender, coin): (Address, &Coin),
+        accounts: &mut [Value; 2],
+    ) -> Option<Ran> {
+        let (payee, value) = (&accounts[1], word(coin.value));
+        (payee.code == 0).then_some(())?;
+        let creates_account = payee.nonce == 0 && payee.word.is_zero() && coin.value > 0;
+        let mut executed = Executed::payment(self.to, value, creates_account);
+        executed.gas_used = self.gas_used.into();
+        executed.work += Work::from(self.work_of_list);
+        coin.settle(env, ([sender, self.to], accounts), 0, executed)
+    }
 }

@@ -1,4 +1,4 @@
-//! Taking a batch's calls along their paths together.
+//! Taking a wave's calls along their paths together.
 //!
 //! Each goes on until it needs a hash or a slot. The hashes of one round then fill the processor's
 //! vector lanes, and the cache misses of its reads overlap.
@@ -7,122 +7,153 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use alloy_consensus::TxEnvelope;
-use alloy_primitives::map::{AddressMap, HashMap};
 use alloy_primitives::{Address, U256};
 use kestrel_crypto::Messages;
 use kestrel_rules::{BlockEnv, Tx};
 
-use crate::layer::Slot;
-use crate::overlay::{Access, Overlay};
-use crate::paths::{Call, Cursor, Kind, Path, Stop, Text, Tree};
-use crate::table::Hashed;
+use crate::cells::CellId;
+use crate::layer::{Hashed, Slot};
+use crate::overlay::Overlay;
+use crate::paths::{Call, Cursor, Kind, Stop, Text, Tree};
 
 #[derive(Default)]
 pub(crate) struct Followed {
-    /// For each transaction that came to a path's end, that path's place in `paths`, and its registers.
-    pub ends: Vec<Option<(usize, Range<usize>)>>,
-    pub paths: Vec<Arc<Path>>,
+    /// For each transaction that came to the end of a path that can be planned: its tree's place in
+    /// `trees`, where it is in that, and its registers.
+    pub ends: Vec<Option<(usize, Cursor, Range<usize>)>>,
+    pub trees: Vec<Arc<Tree>>,
     pub registers: Vec<U256>,
-    /// Those whose code was checked.
-    pub contracts: AddressMap<Access<Address>>,
+    /// For each register that has a slot or a code's hash, the cell that it was read from.
+    pub cells: Vec<CellId>,
 }
 
 struct Runner<'a> {
     index: usize,
-    tree: &'a Tree,
+    tree: usize,
     call: Call<'a>,
     cursor: Cursor,
     registers: Range<usize>,
 }
 
-/// What the runners wait for, each with the place of its register among all of them.
+/// What the runners wait for, each with the place of its register among all of them. A wave calls few
+/// contracts, so those are searched one by one.
 #[derive(Default)]
 struct Wanted<'a> {
     hashes: Vec<(usize, &'a Text, Range<usize>)>,
-    slots: AddressMap<(Vec<usize>, Vec<Hashed<Slot>>)>,
+    slots: Vec<(Address, Vec<usize>, Vec<Hashed<Slot>>)>,
+    /// Those whose code has been checked, each with its cell and that code's hash.
+    contracts: Vec<(Address, CellId, U256)>,
 }
 
-pub(crate) fn follow(state: &mut Overlay, env: &BlockEnv, txs: &[(&Tx, TxEnvelope)]) -> Followed {
-    let kinds = Vec::from_iter(txs.iter().map(|(_, tx)| Kind::of(env, tx)));
-    let mut trees = HashMap::<Kind, _>::default();
-    for kind in kinds.iter().flatten() {
-        trees.entry(*kind).or_insert_with(|| kind.tree());
-    }
+/// `None` if the top layer is full.
+pub(crate) fn follow(
+    state: &mut Overlay,
+    env: &BlockEnv,
+    txs: &[(&Tx, TxEnvelope)],
+    is_hopeful: bool,
+) -> Option<Followed> {
+    let (mut kinds, mut trees) = (Vec::<(Kind, Option<usize>)>::new(), Vec::new());
     let (mut runners, mut end) = (Vec::with_capacity(txs.len()), 0);
-    for (index, (kind, (tx, envelope))) in kinds.iter().zip(txs).enumerate() {
-        let Some(tree) = kind.as_ref().and_then(|kind| trees[kind].as_deref()) else { continue };
-        let (call, registers) = (Call::new(env, tx.sender, envelope), end..end + tree.registers());
+    for (index, (tx, envelope)) in txs.iter().enumerate() {
+        let Some(kind) = Kind::of(env, envelope) else { continue };
+        let known = kinds.iter().position(|(known, _)| *known == kind).unwrap_or_else(|| {
+            kinds.push((kind, kind.tree().map(|tree| (trees.len(), trees.push(tree)).0)));
+            kinds.len() - 1
+        });
+        let Some(tree) = kinds[known].1 else { continue };
+        let (call, registers) =
+            (Call::new(env, tx.sender, envelope), end..end + trees[tree].registers());
         end = registers.end;
-        runners.push(Runner { index, tree, call, cursor: Cursor::default(), registers });
+        runners.push(Runner { index, tree, call, cursor: Cursor::new(is_hopeful), registers });
     }
-    let (ends, registers) = (vec![None; txs.len()], vec![U256::ZERO; end]);
-    let (mut all, mut wanted) = (Followed { ends, registers, ..<_>::default() }, Wanted::default());
+    let (ends, registers, cells) = (vec![None; txs.len()], vec![U256::ZERO; end], vec![0; end]);
+    let (mut all, mut wanted) =
+        (Followed { ends, registers, cells, trees: Vec::new() }, Wanted::default());
     while !runners.is_empty() {
-        runners.retain_mut(|runner| all.advance(runner, state, &mut wanted));
-        wanted.supply(state, &mut all.registers);
+        runners.retain_mut(|it| all.advance(it, &trees[it.tree], state, &mut wanted).is_some());
+        wanted.supply(state, &mut all)?;
     }
-    all
+    Some(Followed { trees, ..all })
 }
 
 impl Followed {
-    /// Says whether it now waits for something.
+    /// `None` unless it now waits for something.
+    #[inline]
     fn advance<'a>(
         &mut self,
-        Runner { index, tree, call, cursor, registers: own }: &mut Runner<'a>,
+        Runner { index, tree: number, call, cursor, registers: own }: &mut Runner,
+        tree: &'a Tree,
         state: &Overlay,
         wanted: &mut Wanted<'a>,
-    ) -> bool {
+    ) -> Option<()> {
         let registers = &mut self.registers[own.clone()];
         loop {
-            match tree.resume(cursor, registers, call) {
-                Some(Stop::Code(register, address)) => {
-                    let contract = self.contracts.entry(address).or_insert_with(|| {
-                        let key = address.into();
-                        Access { key, found: state.peek_account(&key), written: None }
-                    });
-                    registers[usize::from(register)] = contract.found.code_hash.into();
+            match tree.resume(cursor, registers, call)? {
+                Stop::Code(register, address) => {
+                    let (register, (_, cell, hash)) =
+                        (usize::from(register), wanted.code(state, address)?);
+                    (self.cells[own.start + register], registers[register]) = (cell, hash);
                     continue;
                 }
-                Some(Stop::Hash(register, text)) => {
+                Stop::Hash(register, text) => {
                     wanted.hashes.push((own.start + usize::from(register), text, own.clone()));
                 }
-                Some(Stop::Slot(register, slot)) => {
-                    let (places, keys) = wanted.slots.entry(slot.0).or_default();
+                Stop::Slot(register, slot) => {
+                    let known = wanted.slots.iter().position(|it| it.0 == slot.0);
+                    let known = known.unwrap_or_else(|| {
+                        wanted.slots.push((slot.0, Vec::new(), Vec::new()));
+                        wanted.slots.len() - 1
+                    });
+                    let (_, places, keys) = &mut wanted.slots[known];
                     places.push(own.start + usize::from(register));
                     keys.push(slot.into());
                 }
-                Some(Stop::End(path)) => {
-                    let known = self.paths.iter().position(|it| Arc::ptr_eq(it, path));
-                    self.ends[*index] = Some((known.unwrap_or(self.paths.len()), own.clone()));
-                    self.paths.extend(known.is_none().then(|| path.clone()));
-                    return false;
+                Stop::End(path) => {
+                    self.ends[*index] =
+                        path.can_be_planned.then(|| (*number, *cursor, own.clone()));
+                    return None;
                 }
-                None => return false,
             }
-            return true;
+            return Some(());
         }
     }
 }
 
 impl Wanted<'_> {
-    fn supply(&mut self, state: &mut Overlay, registers: &mut [U256]) {
+    /// `None` if the top layer is full.
+    #[inline]
+    fn code(&mut self, state: &Overlay, address: Address) -> Option<(Address, CellId, U256)> {
+        if let Some(known) = self.contracts.iter().find(|it| it.0 == address) {
+            return Some(*known);
+        }
+        let key = address.into();
+        let account = state.peek_account(&key);
+        let cell = state.view().top().cell_of(&key, account)?;
+        self.contracts.push((address, cell, account.code_hash.into()));
+        self.contracts.last().copied()
+    }
+
+    fn supply(&mut self, state: &mut Overlay, all: &mut Followed) -> Option<()> {
         let write = |(_, text, own): &(_, &Text, Range<usize>), out: &mut Vec<u8>| {
-            text.append_to(out, &registers[own.clone()]);
+            text.append_to(out, &all.registers[own.clone()]);
         };
         let hashes = Messages::new(&self.hashes, write).hashes();
         for ((place, ..), hash) in self.hashes.drain(..).zip(hashes) {
-            registers[place] = hash.into();
+            all.registers[place] = hash.into();
         }
         let view = state.view().clone();
-        for (contract, (places, keys)) in self.slots.iter_mut().filter(|it| !it.1.0.is_empty()) {
+        for (contract, places, keys) in self.slots.iter_mut().filter(|it| !it.1.is_empty()) {
             // Calls that are in step all read a contract's own variables in the same round.
             let runs = || keys.chunk_by(|a, b| a == b);
             let distinct = Vec::from_iter(runs().map(|run| run[0]));
-            let values = view.slots(state.storage_in_trie(*contract), &distinct);
-            let values =
-                runs().zip(values).flat_map(|(run, it)| std::iter::repeat_n(it, run.len()));
-            places.drain(..).zip(values).for_each(|(place, value)| registers[place] = value);
+            let cells = view.cells_of_slots(state.storage_in_trie(*contract), &distinct)?;
+            let cells = runs().zip(cells).flat_map(|(run, it)| std::iter::repeat_n(it, run.len()));
+            for (place, cell) in places.drain(..).zip(cells) {
+                all.cells[place] = cell;
+                all.registers[place] = view.top().cells.get(cell).value().word;
+            }
             keys.clear();
         }
+        Some(())
     }
 }

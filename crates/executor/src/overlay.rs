@@ -11,13 +11,14 @@ use kestrel_state::Storage;
 use revm::Database;
 use revm::state::{Account, AccountInfo, Bytecode};
 
+use crate::cells::Value;
 use crate::known_hashes::KnownHashes;
-use crate::layer::{Key, Layer, Slot, latest};
-use crate::table::Hashed;
+use crate::layer::{Hashed, Key, Slot};
 use crate::view::{View, account_in};
 
-/// A key is looked for among this many of a transaction's accesses, and otherwise read again.
-const SEARCHED: usize = 24;
+/// A key is looked for among this many of a transaction's accesses, and otherwise read again. No call
+/// that can have a path makes more.
+const SEARCHED: usize = 36;
 /// A thread forgets the code that it has analysed once that has this many bytes.
 const ANALYSED_BYTES: usize = 4 << 20;
 
@@ -35,7 +36,7 @@ pub(crate) struct Access<K: Key> {
 }
 
 /// Accesses in any order. A key may come twice, but is written only once.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Trace {
     pub accounts: Vec<Access<Address>>,
     pub slots: Vec<Access<Slot>>,
@@ -43,6 +44,7 @@ pub(crate) struct Trace {
 }
 
 impl Trace {
+    #[inline]
     pub fn clear(&mut self) {
         self.accounts.clear();
         self.slots.clear();
@@ -54,6 +56,32 @@ impl Trace {
         self.accounts.iter_mut().for_each(|access| access.written = None);
         self.slots.iter_mut().for_each(|access| access.written = None);
         self.code.clear();
+    }
+
+    /// Whether a run that reads the same keys again finds them all here, and not in cells that may have changed.
+    pub fn is_searched_whole(&self) -> bool {
+        self.accounts.len().max(self.slots.len()) <= SEARCHED
+    }
+
+    /// Has `settle` work on the first two accounts, which must be `parties`, and notes what it changes.
+    pub fn settle<T>(
+        &mut self,
+        parties: [Address; 2],
+        settle: impl FnOnce(&mut [Value; 2]) -> Option<T>,
+    ) -> Option<T> {
+        let both = self.accounts.first_chunk_mut::<2>()?;
+        (both.map(|it| it.key.key) == parties).then_some(())?;
+        let mut values = both.map(|Access { found, .. }| Value {
+            word: found.balance,
+            nonce: found.nonce,
+            code: found.has_code().into(),
+        });
+        let settled = settle(&mut values)?;
+        for (access, Value { word: balance, nonce, .. }) in both.iter_mut().zip(values) {
+            let after = AccountView { balance, nonce, ..access.found };
+            access.written = (after != access.found).then_some(after);
+        }
+        Some(settled)
     }
 
     pub fn has_writes_of(&self, other: &Self) -> bool {
@@ -71,8 +99,6 @@ fn writes<K: Key>(accesses: &[Access<K>]) -> HashMap<K, K::Value> {
 #[derive(Default)]
 pub(crate) struct Overlay {
     view: Arc<View>,
-    /// The writes since `view`. Only the executing thread makes any.
-    pub top: Layer,
     pub ancestors: Ancestors,
     pub trace: Trace,
     pub known_hashes: KnownHashes,
@@ -96,18 +122,10 @@ impl Overlay {
         self.view = Arc::new(view);
     }
 
-    fn written<K: Key>(&self, key: &Hashed<K>) -> Option<K::Value> {
-        K::table(&self.top).get(key).or_else(|| latest(&self.view.layers, key)).copied()
-    }
-
     pub fn peek_account(&self, address: &Hashed<Address>) -> AccountView {
         let contract = || self.contracts.get(&address.key).map(|(account, _)| *account);
-        let found = self.written(address).or_else(contract);
+        let found = self.view.in_layers(address).or_else(contract);
         found.unwrap_or_else(|| account_in(&self.view.trie, address.key))
-    }
-
-    pub fn peek_code(&self, hash: B256) -> Option<Bytes> {
-        self.top.code.get(&hash).cloned().unwrap_or_else(|| self.view.code(hash))
     }
 
     /// A contract's storage in the view's trie.
@@ -118,7 +136,8 @@ impl Overlay {
     }
 
     pub fn peek_slot(&mut self, slot: &Hashed<Slot>) -> U256 {
-        self.written(slot).unwrap_or_else(|| self.storage_in_trie(slot.key.0).get(&slot.key.1))
+        let found = self.view.in_layers(slot);
+        found.unwrap_or_else(|| self.storage_in_trie(slot.key.0).get(&slot.key.1))
     }
 
     /// Reads an account for the present transaction, and returns its place in the trace.
@@ -191,7 +210,7 @@ impl Database for Overlay {
             if let Some(code) = analysed.get(&hash) {
                 return code.clone();
             }
-            let code = self.peek_code(hash).expect("a state has the code of its accounts");
+            let code = self.view.code(hash);
             if *bytes >= ANALYSED_BYTES {
                 (*analysed, *bytes) = Default::default();
             }

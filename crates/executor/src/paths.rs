@@ -17,9 +17,10 @@
 mod program;
 mod recorder;
 mod replay;
+mod result;
 mod symbols;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::sync::{Arc, LazyLock};
 
 use alloy_consensus::{Transaction, TxEnvelope};
@@ -31,19 +32,26 @@ use parking_lot::RwLock;
 
 use crate::coin::{Coin, work_of_list};
 use crate::overlay::Overlay;
+use crate::run::Ran;
 pub(crate) use program::{Path, Text};
-pub(crate) use replay::{Call, Cursor, Stop, Tree};
+pub(crate) use replay::{Call, Cursor, Registers, Stop, Tree};
+pub(crate) use result::Allowance;
 
 /// All paths are forgotten once they take this much memory.
 const MOST_BYTES: usize = 16 << 20;
 const MOST_INPUT_BYTES: usize = 1_024;
 /// The work that a thread may have saved up for recording, and starts with.
 const MOST_CREDIT: Work = 100_000_000;
+/// After a recording has failed, its kind of call waits this many times as long for the next.
+const REST_AFTER_FAILURE: u64 = 16;
+const MOST_RESTING: usize = 1_024;
 
 static LIBRARY: LazyLock<RwLock<Library>> = LazyLock::new(Default::default);
 
 thread_local! {
     static CREDIT: Cell<Work> = const { Cell::new(MOST_CREDIT) };
+    /// For how many more calls each of these kinds is not recorded.
+    static RESTING: RefCell<HashMap<Kind, u64>> = RefCell::default();
 }
 
 #[derive(Default)]
@@ -92,10 +100,10 @@ pub(crate) fn run(
     env: &BlockEnv,
     state: &mut Overlay,
     tx: &TxEnvelope,
-) -> Option<(Executed, Coin)> {
+) -> Option<Ran> {
     let sender = state.trace.accounts[0].key.key;
     let call = Call::new(env, sender, tx);
-    let (mut cursor, mut registers) = (Cursor::default(), vec![U256::ZERO; tree.registers()]);
+    let (mut cursor, mut registers) = (Cursor::new(false), vec![U256::ZERO; tree.registers()]);
     let path = loop {
         let (register, value) = match tree.resume(&mut cursor, &mut registers, &call)? {
             Stop::Hash(register, text) => (register, text.hash(&registers)),
@@ -108,11 +116,13 @@ pub(crate) fn run(
         };
         registers[usize::from(register)] = value;
     };
-    let (executed, coin) = path.result(&registers, env, sender, tx)?;
-    coin.settle(&mut state.trace.accounts)?;
+    let (coin, allowance) = (Coin::of(env, tx)?, Allowance::of(path, tx)?);
+    let ran = state.trace.settle([sender, path.contracts[0]], |both| {
+        path.settle(env, (sender, &coin, allowance), (&registers, path.logs(&registers)), both)
+    })?;
     state.trace.slots.clear();
     path.list_slots(&registers, &mut state.trace.slots);
-    Some((executed, coin))
+    Some(ran)
 }
 
 /// May record the path of `tx`, which has just run on revm, and left its writes in the trace.
@@ -134,29 +144,46 @@ pub(crate) fn learn(
     if state.trace.accounts[0].found.has_code() {
         return;
     }
+    // The cells may have changed since, so every further run must find what the first one did.
+    if !state.trace.is_searched_whole() {
+        return;
+    }
     let credit = MOST_CREDIT.min(CREDIT.get() + executed.work);
-    let rest = credit.checked_sub(price * executed.work);
+    let rest = credit.checked_sub(price * executed.work).filter(|_| !is_resting(kind));
     CREDIT.set(rest.unwrap_or(credit));
     if rest.is_none() {
         return;
     }
-    let on_revm = std::mem::take(&mut state.trace);
+    let on_revm = state.trace.clone();
     let sender = on_revm.accounts[0].key.key;
     let path = recorder::record(env, state, sender, tx, executed).map(Arc::new);
     // A path must at least repeat the call from which it was made.
     let mut is_faithful = |path: &Arc<Path>| {
-        state.trace.clear();
-        state.read_account(sender);
-        let (again, _) = run(&Tree::of(path.clone()), env, state, tx)?;
+        state.trace.forget_writes();
+        let again = run(&Tree::of(path.clone()), env, state, tx)?.executed;
         let is_same = (again.gas_used, again.work) == (executed.gas_used, executed.work)
             && again.logs == executed.logs
             && state.trace.has_writes_of(&on_revm);
         debug_assert!(is_same, "a path does not repeat {tx:?}");
         is_same.then_some(())
     };
-    let path = path.filter(|path| is_faithful(path).is_some());
+    match path.filter(|path| is_faithful(path).is_some()) {
+        Some(path) => LIBRARY.write().add(kind, path),
+        None => RESTING.with_borrow_mut(|resting| {
+            if resting.len() >= MOST_RESTING {
+                resting.clear();
+            }
+            resting.insert(kind, REST_AFTER_FAILURE * price);
+        }),
+    }
     state.trace = on_revm;
-    path.into_iter().for_each(|path| LIBRARY.write().add(kind, path));
+}
+
+/// Counts one call of a kind whose last recording failed, and says whether it is still to be left alone.
+fn is_resting(kind: Kind) -> bool {
+    RESTING.with_borrow_mut(|resting| {
+        resting.get_mut(&kind).filter(|calls| **calls > 0).map(|calls| *calls -= 1).is_some()
+    })
 }
 
 impl Library {

@@ -9,7 +9,7 @@ use kestrel_rules::evm::{self, Evm};
 use kestrel_rules::meter::{self, Tip, Work};
 use kestrel_rules::{BlockEnv, Executed, NotExecuted};
 
-use crate::coin::{self, Coin};
+use crate::coin::{Coin, Payment};
 use crate::overlay::Overlay;
 use crate::paths::{self, Kind};
 use crate::{Tuning, known_hashes};
@@ -31,17 +31,8 @@ pub(crate) struct Ran {
     pub is_on_evm: bool,
 }
 
-impl Ran {
-    pub fn without_evm(env: &BlockEnv, tx: &TxEnvelope, mut executed: Executed) -> Self {
-        let tip_per_gas = tx.effective_gas_price(Some(env.base_fee())) - u128::from(env.base_fee());
-        let tip = U256::from(tip_per_gas) * U256::from(executed.gas_used);
-        executed.record_balance(env.params.operator, U256::ZERO, tip);
-        Self { executed, tip, is_on_evm: false }
-    }
-}
-
 /// Runs a valid transaction that has its sender's next nonce, and leaves its writes in the trace.
-/// What the trace has found before must be what the state holds, and start with the sender.
+/// That must be empty before.
 pub(crate) fn run(
     (env, tuning): (&BlockEnv, &Tuning),
     state: &mut Box<Overlay>,
@@ -49,7 +40,6 @@ pub(crate) fn run(
     tx: &TxEnvelope,
     limit: Work,
 ) -> Result<Ran, NotExecuted> {
-    state.trace.forget_writes();
     let at = state.read_account(sender);
     state.trace.accounts[at].found.can_pay_for(tx)?;
     tx.to().into_iter().for_each(|to| _ = state.read_account(to));
@@ -58,32 +48,24 @@ pub(crate) fn run(
         Some(kind) => kind.tree().and_then(|tree| paths::run(&tree, env, state, tx)),
         None => pay(env, state, sender, tx),
     };
-    if let Some((executed, _)) = direct {
-        return Ok(Ran::without_evm(env, tx, executed));
+    if let Some(ran) = direct {
+        return Ok(ran);
     }
-    let (executed, is_tip_burnt) = on_revm(env, state, sender, tx, limit)?;
+    let (mut executed, is_tip_burnt) = on_revm(env, state, sender, tx, limit)?;
     if let Some(kind) = kind {
         paths::learn((kind, tuning.price_of_learning), env, state, tx, &executed);
     }
-    Ok(match is_tip_burnt {
-        true => Ran { executed, tip: U256::ZERO, is_on_evm: true },
-        false => Ran { is_on_evm: true, ..Ran::without_evm(env, tx, executed) },
-    })
+    let tip_per_gas = tx.effective_gas_price(Some(env.base_fee())) - u128::from(env.base_fee());
+    let gas = if is_tip_burnt { 0 } else { executed.gas_used };
+    let tip = U256::from(tip_per_gas) * U256::from(gas);
+    executed.record_balance(env.params.operator, U256::ZERO, tip);
+    Ok(Ran { executed, tip, is_on_evm: true })
 }
 
 /// `None` for anything but a payment between two accounts with no code, which the payer can afford.
-pub(crate) fn pay(
-    env: &BlockEnv,
-    state: &mut Overlay,
-    sender: Address,
-    tx: &TxEnvelope,
-) -> Option<(Executed, Coin)> {
-    let payee = coin::payee(sender, tx)?;
-    let at = state.read_account(payee);
-    let is_new = coin::is_payee_new(&state.trace.accounts[at].found)?;
-    let (executed, coin) = coin::payment(env, [sender, payee], tx, is_new);
-    coin.settle(&mut state.trace.accounts)?;
-    Some((executed, coin))
+fn pay(env: &BlockEnv, state: &mut Overlay, sender: Address, tx: &TxEnvelope) -> Option<Ran> {
+    let (payment, coin) = (Payment::of(sender, tx)?, Coin::of(env, tx)?);
+    state.trace.settle([sender, payment.to], |both| payment.settle(env, (sender, &coin), both))
 }
 
 /// Also says whether the transaction destroyed the operator's account, and with it the tip.

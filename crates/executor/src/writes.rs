@@ -1,129 +1,205 @@
-//! A block's writes. The executing thread makes them in a small layer, and then freezes that.
+//! A block's writes, which the executing thread makes in the cells of the top layer.
 //!
-//! So it never touches a large table, and other threads read all but the last few writes with no
-//! lock. Those threads also merge the frozen layers, and hash them into the trie.
+//! A layer is frozen when it is full, or is to be hashed. The next one is made large enough for the
+//! rest of the block, so most blocks have one.
 
-use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
-use alloy_primitives::{Address, B256, U256, keccak256};
+use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use kestrel_protocol::Changes;
-use kestrel_rules::{AccountView, Ancestors, Chunked};
+use kestrel_rules::{Ancestors, Chunked, words};
 
-use crate::layer::{Key, Layer, Slot, latest};
-use crate::overlay::{Access, Overlay, Trace};
-use crate::table::Hashed;
+use crate::cells::{CellId, Value};
+use crate::layer::{Hashed, Key, Layer, key_of};
+use crate::overlay::{Access, Overlay};
 use crate::view::{Unhashed, View};
-use crate::{Tuning, ahead};
 
-/// This many layers of one level are merged into one of the next.
-const MERGED_LAYERS: usize = 8;
-/// A merge of larger layers would take so long that small ones piled up meanwhile.
-const TOP_LEVEL: u8 = 2;
+/// A layer that is full is followed by one this many times as large.
+const GROWTH: usize = 4;
+/// A little more than an everyday transaction takes.
+const CELLS_PER_STEP: usize = 4;
 
 /// What takes one write back.
 #[derive(Clone)]
 enum Undo {
-    Account(Address, AccountView),
-    Slot(Slot, U256),
+    /// With the place of its layer among the block's.
+    Cell(u32, CellId, Value),
     Code(B256),
 }
 
-type Merged = Arc<OnceLock<Arc<Layer>>>;
-
 pub(crate) struct Writes {
     pub overlay: Box<Overlay>,
+    /// The last of the overlay's layers.
+    pub top: Arc<Layer>,
+    /// What the present transaction is to write there, besides what the overlay's trace has.
+    pub staged: Vec<(CellId, Value)>,
     undo: Chunked<Undo>,
-    /// How many layers have been frozen, and the last of them, as they were before any merge.
-    frozen: usize,
-    recent: Vec<Arc<Layer>>,
+    /// The block's earlier layers, whose cells the undo list names.
+    frozen: Vec<Arc<Layer>>,
+    is_top_written: bool,
+    /// Rises whenever the top layer is replaced, which makes the numbers of its cells useless.
+    top_number: usize,
+    /// The account that was credited last, and its cell.
+    credited: Option<(Address, CellId)>,
+    /// How many more cells the block is likely to take, and the most that one layer should.
+    expected_cells: usize,
+    most_cells: usize,
     /// The first of the view's layers, while another thread hashes them.
     hashing: Option<Arc<Unhashed>>,
-    /// Some of the later ones, while another thread merges them.
-    merging: Option<(Range<usize>, Merged)>,
 }
 
 impl Writes {
-    pub fn new(parent: Arc<Unhashed>, ancestors: Ancestors) -> Self {
-        let overlay = Box::new(Overlay::new(Arc::new(parent.view.clone()), ancestors));
-        let (undo, frozen, recent, merging) = Default::default();
-        let mut writes = Self { overlay, undo, frozen, recent, hashing: Some(parent), merging };
+    pub fn new(parent: Arc<Unhashed>, ancestors: Ancestors, most_cells: usize) -> Self {
+        let (top, mut view) = (Arc::new(Layer::with_room(0)), parent.view.clone());
+        view.layers.push(top.clone());
+        let mut writes = Self {
+            overlay: Box::new(Overlay::new(Arc::new(view), ancestors)),
+            top,
+            staged: Vec::new(),
+            undo: Chunked::default(),
+            frozen: Vec::new(),
+            is_top_written: false,
+            top_number: 0,
+            credited: None,
+            expected_cells: parent.cells + parent.cells / 4,
+            most_cells,
+            hashing: Some(parent),
+        };
         writes.take_results();
         writes
     }
 
-    /// The frozen writes, and a number for [`Writes::compare_with`].
-    pub fn frozen(&self) -> (&Arc<View>, usize) {
-        (self.overlay.view(), self.frozen)
+    pub fn top_number(&self) -> usize {
+        self.top_number
     }
 
-    /// Makes [`Writes::since`] start at that view. The numbers must not fall.
-    pub fn compare_with(&mut self, frozen: usize) {
-        self.recent.drain(..self.recent.len() - (self.frozen - frozen));
+    /// Makes room for the next `planned` steps, of the `known` ones that are still to come.
+    pub fn make_room(&mut self, planned: usize, known: usize) {
+        self.take_results();
+        if self.top.free() < (CELLS_PER_STEP * planned).min(self.most_cells / 2) {
+            self.grow(CELLS_PER_STEP * known.max(planned));
+        }
     }
 
-    /// The value under `key`, if that has been written since the view that is compared with.
-    #[inline]
-    pub fn since<K: Key>(&self, key: &Hashed<K>) -> Option<K::Value> {
-        K::table(&self.overlay.top).get(key).or_else(|| latest(&self.recent, key)).copied()
+    fn grow(&mut self, least: usize) {
+        let room = least.max(self.expected_cells).max(GROWTH * self.top.cells.len());
+        self.replace_top(room.min(self.most_cells));
     }
 
-    /// Starts the present transaction with accesses that were made on the view that is compared
-    /// with, and says whether they would all find the same now.
-    #[inline]
-    pub fn take_on(&mut self, accounts: &[Access<Address>], slots: &[Access<Slot>]) -> bool {
-        let mut trace = std::mem::take(&mut self.overlay.trace);
-        let is_same = self.refresh(accounts, &mut trace.accounts);
-        let is_same = self.refresh(slots, &mut trace.slots) && is_same;
-        self.overlay.trace = trace;
-        is_same
+    fn replace_top(&mut self, room: usize) {
+        // A transaction may have run, and wait for its answer.
+        for (cell, value) in std::mem::take(&mut self.staged) {
+            self.stage_by_key(&self.top.clone(), cell, &value);
+        }
+        let mut view = View::clone(self.overlay.view());
+        let old = std::mem::replace(&mut self.top, Arc::new(Layer::with_room(room)));
+        match std::mem::take(&mut self.is_top_written) {
+            true => self.frozen.push(old),
+            false => drop(view.layers.pop()),
+        }
+        view.layers.push(self.top.clone());
+        self.overlay.set_view(view);
+        (self.top_number, self.credited) = (self.top_number + 1, None);
     }
 
-    #[inline]
-    fn refresh<K: Key>(&self, accesses: &[Access<K>], own: &mut Vec<Access<K>>) -> bool {
-        let mut is_same = true;
-        own.extend_from_slice(accesses);
-        for access in own {
-            if let Some(now) = self.since(&access.key) {
-                is_same &= std::mem::replace(&mut access.found, now) == now;
+    /// Adds to the trace a write of `value` to the key of a cell. Both are those of `layer`.
+    fn stage_by_key(&mut self, layer: &Layer, cell: CellId, value: &Value) {
+        let overlay = &mut self.overlay;
+        match key_of(layer.cells.get(cell)) {
+            (address, None) => {
+                let (key, written) = (address.into(), Some(Address::decode(layer, value)));
+                let found = overlay.peek_account(&key);
+                overlay.trace.accounts.push(Access { key, found, written });
+            }
+            (address, Some(slot)) => {
+                let key = (address, slot).into();
+                let found = overlay.peek_slot(&key);
+                overlay.trace.slots.push(Access { key, found, written: Some(value.word) });
             }
         }
-        is_same
     }
 
-    /// Makes the present transaction's writes.
-    pub fn commit(&mut self) {
-        let Overlay { trace: Trace { accounts, slots, .. }, top, .. } = &mut *self.overlay;
-        for access in accounts {
-            let Some(written) = access.written else { continue };
-            top.accounts.insert(access.key, written);
-            self.undo.push(Undo::Account(access.key.key, access.found));
-        }
-        for access in slots {
-            let Some(written) = access.written else { continue };
-            top.slots.insert(access.key, written);
-            self.undo.push(Undo::Slot(access.key.key, access.found));
-        }
-        while let Some((hash, code)) = self.overlay.trace.code.pop() {
-            if self.overlay.peek_code(hash).is_none() {
-                self.overlay.top.code.insert(hash, Some(code));
-                self.undo.push(Undo::Code(hash));
+    /// The top layer's cell for `key`, whose value is `found`.
+    fn cell_of<K: Key>(&mut self, key: &Hashed<K>, found: K::Value) -> CellId {
+        loop {
+            match self.top.cell_of(key, found) {
+                Some(cell) => return cell,
+                None => self.grow(0),
             }
         }
+    }
+
+    #[inline(always)]
+    fn write(&mut self, cell: CellId, value: &Value) {
+        self.is_top_written = true;
+        self.undo.push(Undo::Cell(self.frozen.len() as u32, cell, self.top.write(cell, value)));
+    }
+
+    /// Forgets what the last transaction was to write.
+    #[inline]
+    pub fn begin(&mut self) {
+        self.staged.clear();
         self.overlay.trace.clear();
     }
 
-    pub fn credit(&mut self, address: Hashed<Address>, amount: U256) {
-        let before = self.overlay.peek_account(&address);
-        let after = AccountView { balance: before.balance + amount, ..before };
-        self.overlay.top.accounts.insert(address, after);
-        self.undo.push(Undo::Account(address.key, before));
+    /// Makes the present transaction's writes.
+    #[inline]
+    pub fn commit(&mut self) {
+        for index in 0..self.staged.len() {
+            let (cell, value) = self.staged[index];
+            self.write(cell, &value);
+        }
+        self.staged.clear();
+        // Every transaction writes its sender.
+        if !self.overlay.trace.accounts.is_empty() {
+            self.commit_trace();
+        }
+    }
+
+    fn commit_trace(&mut self) {
+        let mut trace = std::mem::take(&mut self.overlay.trace);
+        // The code comes first, since other threads see an account as soon as it is written.
+        for (hash, code) in trace.code.drain(..) {
+            if !self.overlay.view().has_code(hash) {
+                self.set_code(hash, code, true);
+                self.undo.push(Undo::Code(hash));
+            }
+        }
+        trace.accounts.iter().for_each(|access| self.write_access(access));
+        trace.slots.iter().for_each(|access| self.write_access(access));
+        trace.clear();
+        self.overlay.trace = trace;
+    }
+
+    fn write_access<K: Key>(&mut self, access: &Access<K>) {
+        let Some(written) = access.written else { return };
+        let cell = self.cell_of(&access.key, access.found);
+        self.write(cell, &K::encode(&self.top, &written, &self.top.cells.get(cell).value()));
+    }
+
+    fn set_code(&mut self, hash: B256, code: Bytes, stands: bool) {
+        self.is_top_written = true;
+        self.top.code.lock().insert(hash, (code, stands));
+    }
+
+    #[inline]
+    pub fn credit(&mut self, address: Address, amount: U256) {
+        let cell = match self.credited {
+            Some((known, cell)) if known == address => cell,
+            _ => {
+                let key = address.into();
+                self.cell_of(&key, self.overlay.peek_account(&key))
+            }
+        };
+        self.credited = Some((address, cell));
+        let before = self.top.cells.get(cell).value();
+        self.write(cell, &Value { word: words::wrapping_add(before.word, amount), ..before });
     }
 
     /// Makes `changes` as if they were a transaction's writes.
     pub fn install(&mut self, changes: Changes) {
+        self.begin();
         let overlay = &mut self.overlay;
-        overlay.trace.clear();
         for (address, change) in changes.accounts {
             let (change, at) =
                 (change.expect("no account is deleted"), overlay.read_account(address));
@@ -135,7 +211,7 @@ impl Writes {
             }
         }
         overlay.trace.code.extend(changes.code.into_iter().map(|code| (keccak256(&code), code)));
-        self.commit();
+        self.commit_trace();
     }
 
     pub fn savepoint(&self) -> usize {
@@ -144,72 +220,37 @@ impl Writes {
 
     /// Writes the old values again, so it does not matter where the new ones have gone since.
     pub fn rollback(&mut self, to: usize) {
-        let top = &mut self.overlay.top;
+        self.begin();
         while self.undo.len() > to {
             match self.undo.pop().expect("it is not empty") {
-                Undo::Account(address, before) => top.accounts.insert(address.into(), before),
-                Undo::Slot(slot, before) => top.slots.insert(slot.into(), before),
-                Undo::Code(hash) => drop(top.code.insert(hash, None)),
+                Undo::Cell(layer, cell, old) => self.write_again(layer as usize, cell, old),
+                Undo::Code(hash) => self.set_code(hash, self.overlay.view().code(hash), false),
             }
         }
+    }
+
+    fn write_again(&mut self, layer: usize, cell: CellId, old: Value) {
+        let Some(layer) = self.frozen.get(layer).cloned() else {
+            self.top.write(cell, &old);
+            return;
+        };
+        let kept = self.undo.len();
+        self.stage_by_key(&layer, cell, &old);
+        self.commit_trace();
+        self.undo.truncate(kept);
     }
 
     pub fn snapshot(&self) -> View {
-        let mut view = View::clone(self.overlay.view());
-        view.layers.push(Arc::new(self.overlay.top.clone()));
-        view
+        View { edition: Some(self.top.end_edition()), ..View::clone(self.overlay.view()) }
     }
 
-    #[inline]
-    pub fn freeze_if_full(&mut self, tuning: &Tuning) {
-        if self.overlay.top.len() >= tuning.layer_entries {
-            self.freeze(tuning.layer_entries);
-            self.start_merge();
-        }
-    }
-
-    fn freeze(&mut self, room: usize) {
-        self.take_results();
-        let next = self.overlay.top.next(room);
-        let layer = Arc::new(std::mem::replace(&mut self.overlay.top, next));
-        let mut view = View::clone(self.overlay.view());
-        view.layers.push(layer.clone());
-        self.overlay.set_view(view);
-        self.recent.push(layer);
-        self.frozen += 1;
-    }
-
-    /// Puts what other threads have finished in place of the layers that they started from.
+    /// Puts the trie that another thread has made in place of the layers that it started from.
     pub fn take_results(&mut self) {
-        if let Some((layers, merged)) = self.merging.take_if(|(_, merged)| merged.get().is_some()) {
-            let mut view = View::clone(self.overlay.view());
-            view.layers.splice(layers, merged.get().cloned());
-            self.overlay.set_view(view);
-        }
         if let Some(done) = self.hashing.take_if(|hashing| hashing.hashed.get().is_some()) {
-            let count = done.view.layers.len();
-            let layers = self.overlay.view().layers[count..].to_vec();
-            self.overlay.set_view(View { trie: done.state().clone(), layers });
-            if let Some((layers, _)) = &mut self.merging {
-                *layers = layers.start - count..layers.end - count;
-            }
+            let layers = self.overlay.view().layers[done.view.layers.len()..].to_vec();
+            self.overlay.set_view(View { trie: done.state().clone(), layers, edition: None });
+            kestrel_state::free_later(done);
         }
-    }
-
-    fn start_merge(&mut self) {
-        if self.merging.is_some() {
-            return;
-        }
-        let first = self.hashing.as_ref().map_or(0, |hashing| hashing.view.layers.len());
-        let layers = &self.overlay.view().layers;
-        let is_due = |some: &[Arc<Layer>]| {
-            some[0].level < TOP_LEVEL && some.iter().all(|layer| layer.level == some[0].level)
-        };
-        let Some(at) = layers[first..].windows(MERGED_LAYERS).position(is_due) else { return };
-        let (range, merged) = (first + at..first + at + MERGED_LAYERS, Arc::new(OnceLock::new()));
-        let parts = layers[range.clone()].to_vec();
-        self.merging = Some((range, merged.clone()));
-        ahead::POOL.spawn(move || _ = merged.set(Arc::new(Layer::merged(&parts))));
     }
 
     pub fn is_hashing(&self) -> bool {
@@ -218,9 +259,14 @@ impl Writes {
 
     /// All the writes so far. Their trie replaces them here once somebody has made it.
     pub fn unhashed(&mut self) -> Arc<Unhashed> {
-        self.freeze(0);
-        self.merging = None;
-        let all = Unhashed::new(View::clone(self.overlay.view()), self.hashing.take());
+        self.take_results();
+        let taken = self.top.cells.len();
+        self.expected_cells = self.expected_cells.saturating_sub(taken).max(taken / 2);
+        self.replace_top(0);
+        let mut view = View::clone(self.overlay.view());
+        view.layers.pop();
+        let cells = self.frozen.iter().map(|layer| layer.cells.len()).sum();
+        let all = Unhashed::new(view, self.hashing.take(), cells);
         self.hashing.insert(Arc::new(all)).clone()
     }
 }

@@ -27,6 +27,8 @@ struct InForce {
     syncs: AtomicU64,
     /// For each [`Direction`], when a capped link will have carried all that it has been given.
     free_at: Mutex<[Instant; 2]>,
+    /// The bytes that a capped link has been given, each way.
+    bytes: [AtomicU64; 2],
 }
 
 /// A fault, which ends when this is dropped.
@@ -34,6 +36,13 @@ struct InForce {
 pub struct Injected {
     injector: Injector,
     id: u64,
+}
+
+impl Injected {
+    /// The bytes that the node has sent over this capped link.
+    pub fn sent_bytes(&self) -> u64 {
+        self.injector.0.borrow()[&self.id].bytes[Direction::Out as usize].load(Relaxed)
+    }
 }
 
 impl Drop for Injected {
@@ -46,7 +55,8 @@ impl Injector {
     pub fn inject(&self, fault: Fault) -> Injected {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let id = NEXT_ID.fetch_add(1, Relaxed);
-        let in_force = InForce { fault, syncs: 0.into(), free_at: [Instant::now(); 2].into() };
+        let (syncs, bytes) = Default::default();
+        let in_force = InForce { fault, syncs, free_at: [Instant::now(); 2].into(), bytes };
         self.0.send_modify(|faults| drop(faults.insert(id, in_force)));
         Injected { injector: self.clone(), id }
     }
@@ -106,6 +116,7 @@ impl Injector {
     pub(crate) fn pass_caps(&self, direction: Direction, bytes: usize) -> Option<Instant> {
         let pass = |in_force: &InForce| {
             let Fault::CappedLink { kbit_s } = in_force.fault else { return None };
+            in_force.bytes[direction as usize].fetch_add(bytes as u64, Relaxed);
             let free_at = &mut in_force.free_at.lock()[direction as usize];
             let takes = Duration::from_micros(bytes as u64 * 8_000 / kbit_s);
             *free_at = Instant::now().max(*free_at) + takes;

@@ -20,6 +20,8 @@ const BATCH_RECORDS: usize = 2048;
 const BATCH_SIGNATURES: usize = 8192;
 /// A batch stops growing once its transactions have this many bytes.
 const BATCH_BYTES: usize = 4 << 20;
+/// The batches that are decoded at once. Without AVX-512, a verifier checks 100,000 signatures a second with each.
+const MOST_AT_ONCE: usize = 8;
 /// Either takes about 0.2 ms, and handing it to another thread would take longer.
 const FEW_RECORDS: usize = 256;
 const FEW_SIGNATURES: usize = 4;
@@ -43,6 +45,8 @@ pub(super) async fn decode_log(
     missed: Range<Position>,
     out: mpsc::Sender<LogInput>,
 ) {
+    // Execution keeps at least half the cores.
+    let at_once = node.cores.div_ceil(2).min(MOST_AT_ONCE);
     let batches = stream::unfold((feed, None), move |(mut feed, rest)| {
         // Drawn afresh, so that verifiers which share a machine do not all take its cores at once.
         let timeout = longest_gather(node.timing()).mul_f64(rand::random_range(0.5..1.0));
@@ -67,8 +71,7 @@ pub(super) async fn decode_log(
         };
         LogInput { first, records, end }
     };
-    // Execution keeps at least half the cores.
-    let inputs = batches.map(decode).buffered(rayon::current_num_threads().div_ceil(2));
+    let inputs = batches.map(decode).buffered(at_once);
     let mut inputs = std::pin::pin!(inputs.take_until(out.closed()));
     while let Some(input) = inputs.next().await {
         let _ = out.send(input).await;

@@ -5,6 +5,9 @@
 //!
 //! A wallet may read a commit a moment before a given follower hears of it. But no block commits before
 //! it is confirmed, so a verifier also keeps the last block that it has confirmed.
+//!
+//! A false head can only keep more transactions refused. Deadlines are waived for what was final, so
+//! for those the review asks for Harrowgate's own signature.
 
 use std::{
     fs,
@@ -19,8 +22,8 @@ use kestrel_net::{
 use kestrel_node::Node;
 use kestrel_protocol::{
     BlockHash,
-    ledger::{Recovery, SignedUpdate},
-    undone::{GetLastHeads, GetLastMark, LastHead},
+    ledger::{Recovery, ShowSignedHead, SignedUpdate},
+    undone::{GetLastHeads, GetSignedHeads, LastHead},
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -81,7 +84,7 @@ pub fn keep_last_confirmed(node: &Node) -> impl Fn(u64, BlockHash) + Clone + use
 }
 
 /// A rename would reach the disk each time. A reader ignores what is left over.
-pub(super) async fn write_in_place(path: PathBuf, bytes: Vec<u8>) -> io::Result<()> {
+pub async fn write_in_place(path: PathBuf, bytes: Vec<u8>) -> io::Result<()> {
     let open = || fs::File::options().write(true).create(true).truncate(false).open(path);
     blocking(move || open()?.write_all(&bytes)).await
 }
@@ -92,28 +95,27 @@ pub(super) fn of(signed: &SignedUpdate) -> Option<LastHead> {
     Some(LastHead { history: head.recovery(), number, hash, time_ms })
 }
 
-fn mark_path(node: &Node) -> PathBuf {
-    node.data_dir.join("earlier-mark")
+fn signed_path(node: &Node) -> PathBuf {
+    node.data_dir.join("earlier-signed-heads")
 }
 
-fn earlier_mark_ms(node: &Node) -> u64 {
-    let bytes = fs::read(mark_path(node)).ok().and_then(|it| it.try_into().ok());
-    bytes.map_or(0, u64::from_be_bytes)
+/// The newest first.
+fn earlier_signed(node: &Node) -> Vec<ShowSignedHead> {
+    let file = fs::read(signed_path(node)).ok();
+    file.and_then(|it| postcard::from_bytes(&it).ok()).unwrap_or_default()
 }
 
-fn mark_ms_of(signed: &SignedUpdate) -> Option<u64> {
-    signed.claims()?.0.heartbeat.deadlines?.mark_ms
-}
-
-/// Keeps the mark of a history that the node has left, whose limit the next one may lack.
-pub(super) async fn keep_mark(node: &Node, last: &SignedUpdate) {
-    let (Some(mark_ms), node) = (mark_ms_of(last), node.clone()) else { return };
+/// Keeps Harrowgate's last word in a history that the node has left.
+pub(super) async fn keep_signed(node: &Node, last: ShowSignedHead) {
+    let node = node.clone();
     let write = move || {
-        let bytes = mark_ms.max(earlier_mark_ms(&node)).to_be_bytes();
-        files::replace(&mark_path(&node), &bytes, Access::Everyone)
+        let heads = [last].into_iter().chain(earlier_signed(&node));
+        let heads = Vec::from_iter(heads.take(GetSignedHeads::MOST - 1));
+        let bytes = postcard::to_stdvec(&heads).expect("they can be encoded");
+        files::replace(&signed_path(&node), &bytes, Access::Everyone)
     };
     if let Err(error) = blocking(write).await {
-        tracing::warn!(%error, "cannot keep the mark of Harrowgate's earlier history");
+        tracing::warn!(%error, "cannot keep the signed head of Harrowgate's earlier history");
     }
 }
 
@@ -134,14 +136,11 @@ pub(super) async fn keep(node: &Node, last: LastHead) {
 }
 
 /// `newest` reads the head of the history that the node heard last.
-pub(super) fn serve(node: &Node, newest: fn(&Node) -> Option<SignedUpdate>) {
+pub(super) fn serve(node: &Node, newest: fn(&Node) -> Option<ShowSignedHead>) {
     let own = node.clone();
-    node.net.handle(move |_, GetLastMark| {
+    node.net.handle(move |_, GetSignedHeads| {
         let node = own.clone();
-        let read = move || {
-            let newest_ms = newest(&node).and_then(|it| mark_ms_of(&it)).unwrap_or(0);
-            newest_ms.max(earlier_mark_ms(&node))
-        };
+        let read = move || Vec::from_iter(newest(&node).into_iter().chain(earlier_signed(&node)));
         async move { Ok(blocking(read).await) }
     });
     let own = node.clone();
@@ -149,7 +148,7 @@ pub(super) fn serve(node: &Node, newest: fn(&Node) -> Option<SignedUpdate>) {
         let node = own.clone();
         // A head is written to the other file before it is replaced, so this order misses none.
         let read = move || {
-            let newest = newest(&node).and_then(|it| of(&it));
+            let newest = newest(&node).and_then(|it| of(&it.signed));
             Vec::from_iter(newest.into_iter().chain(confirmed(&node)).chain(earlier(&node)))
         };
         async move { Ok(blocking(read).await) }

@@ -61,7 +61,7 @@ pub use committed::{commits, commits_through};
 pub use decode::longest_gather;
 pub use format::{read_snapshot, write_snapshot};
 pub use inputs::{Input, Inputs, LogInput};
-pub use last_heads::keep_last_confirmed;
+pub use last_heads::{keep_last_confirmed, write_in_place};
 pub use last_heard::LastHeard;
 pub use mirror::{Mirror, share_checkpoints};
 pub use missed::Trust;

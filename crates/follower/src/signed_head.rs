@@ -49,7 +49,7 @@ fn read(node: &Node) -> Option<ShowSignedHead> {
 /// reports what that process last heard from each group.
 pub fn show_signed_head(node: &Node) {
     LastHeard::recall_log(node);
-    last_heads::serve(node, |node| Some(read(node)?.signed));
+    last_heads::serve(node, read);
     if let Some(kept) = read(node) {
         if let Some((update, _)) = kept.signed.claims() {
             LastHeard::report_ledger(&node.health, &update.heartbeat);
@@ -112,10 +112,10 @@ async fn keep(
             else => return,
         };
         if let Some((signed, key)) = head {
-            let last = kept.as_ref().and_then(|it| Some((last_heads::of(&it.signed)?, &it.signed)));
+            let last = kept.as_ref().and_then(|it| Some((last_heads::of(&it.signed)?, it)));
             let history = last_heads::of(&signed).map(|it| it.history);
             if let Some((last, update)) = last.filter(|it| Some(it.0.history) != history) {
-                last_heads::keep_mark(&node, update).await;
+                last_heads::keep_signed(&node, update.clone()).await;
                 last_heads::keep(&node, last).await;
             }
             let known = kept.as_ref().map_or(&[][..], |it| &it.handovers);

@@ -8,14 +8,15 @@
 use std::{sync::Arc, time::Duration};
 
 use alloy_primitives::Address;
+use jsonrpsee::types::ErrorObjectOwned;
 use kestrel_admission::{
-    Client, Recent, Request, Turnstile,
+    Busy, Client, Recent, Request, Turnstile,
     jsonrpc::{Encoded, Methods, Params},
 };
 use kestrel_rpc_types::{
     backend::Backend,
-    error::Error,
-    limits::BEGINNING_TIME,
+    error::{Error, is_crowded},
+    methods::{ESTIMATE, FILL},
     params::Args,
     prices::{cap_for, suggested_tip},
 };
@@ -24,31 +25,37 @@ use serde::{Deserialize, de::IgnoredAny};
 use serde_json::value::RawValue;
 use tokio::time::Instant;
 
-const FILL: &str = "eth_fillTransaction";
 const NONCE: &str = "eth_getTransactionCount";
-const ESTIMATE: &str = "eth_estimateGas";
-/// It is not `busy`, which viem repeats so often that refusing a payment would cost more than making it.
-const CROWDED: &str =
-    "overloaded: too many payments are beginning at this node; ask another, or later";
 /// A payment's next call comes within this of the decision on its first.
 const NEXT_CALL_TIME: Duration = Duration::from_secs(2);
 /// Longer parameters are not parsed here, so that a refusal stays cheap.
 const PARSED_BYTES: usize = 4 << 10;
 
-pub fn add_beginnings(table: &mut Methods, backend: &Arc<dyn Backend>) {
-    let newcomers = Arc::new(Newcomers::new(BEGINNING_TIME));
+pub fn add_beginnings(table: &mut Methods, backend: &Arc<dyn Backend>, newcomers: &Arc<Newcomers>) {
+    let crowded = ErrorObjectOwned::from(Error::Crowded);
     for method in [FILL, NONCE, ESTIMATE] {
-        let (backend, newcomers) = (backend.clone(), newcomers.clone());
+        let shared = Arc::new((backend.clone(), newcomers.clone(), crowded.clone()));
         table.add(method, move |request, call| {
-            let (backend, newcomers) = (backend.clone(), newcomers.clone());
+            let shared = shared.clone();
             async move {
-                match newcomers.let_in(&request, method, &call).await {
-                    Ok(()) => backend.read(&request, method, vec![call]).await.remove(0),
-                    Err(Refusal::WithPrices) => {
+                let (backend, newcomers, crowded) = &*shared;
+                let refusal = match newcomers.let_in(&request, method, &call).await {
+                    Ok(()) => {
+                        match backend.read(&request, method, vec![call.clone()]).await.remove(0) {
+                            Err(error) if is_crowded(&error) => {
+                                newcomers.refuse_late(&request, method, &call)
+                            }
+                            answer => return answer,
+                        }
+                    }
+                    Err(refusal) => refusal,
+                };
+                match refusal {
+                    Refusal::WithPrices => {
                         let params = backend.params();
                         Ok(prices_alone(params.chain_id, suggested_tip(&params)))
                     }
-                    Err(Refusal::Outright) => Err(Error::Unavailable(CROWDED.into()).into()),
+                    Refusal::Outright => Err(crowded.clone()),
                 }
             }
         });
@@ -57,8 +64,8 @@ pub fn add_beginnings(table: &mut Methods, backend: &Arc<dyn Backend>) {
 
 type Decisions = Recent<(Client, Address), Option<(Decision, Instant)>>;
 
-struct Newcomers {
-    turnstile: Turnstile,
+pub struct Newcomers {
+    pub turnstile: Turnstile,
     /// While the turnstile is shedding, what each sender's next call is to get.
     decided: Mutex<Decisions>,
 }
@@ -90,7 +97,7 @@ struct Payment {
 }
 
 impl Newcomers {
-    fn new(longest_wait: Duration) -> Self {
+    pub fn new(longest_wait: Duration) -> Self {
         Self { turnstile: Turnstile::new("new_payments", longest_wait), decided: Mutex::default() }
     }
 
@@ -112,14 +119,7 @@ impl Newcomers {
                 _ => {}
             }
         }
-        let has_passed = self.turnstile.pass(request).await.is_ok();
-        if !has_passed {
-            let payment = Payment::of(method, call).filter(|_| method == FILL);
-            let payment = payment.ok_or(Refusal::Outright)?;
-            self.replace(request, payment.from, Some(Decision::Refused { rank: request.rank() }));
-            let takes_prices = request.patient_path.is_some() && payment.leaves_prices_open();
-            return Err(if takes_prices { Refusal::WithPrices } else { Refusal::Outright });
-        }
+        self.turnstile.pass(request).await.map_err(|Busy| self.refuse(request, method, call))?;
         if method != FILL
             && self.turnstile.is_shedding()
             && let Some(Payment { from, .. }) = Payment::of(method, call)
@@ -127,6 +127,21 @@ impl Newcomers {
             self.replace(request, from, Some(Decision::Passed(method)));
         }
         Ok(())
+    }
+
+    /// For a call that passed here, and that the rpc node behind this front has turned away.
+    fn refuse_late(&self, request: &Request, method: &str, call: &Params) -> Refusal {
+        self.turnstile.note_shed(request);
+        self.refuse(request, method, call)
+    }
+
+    fn refuse(&self, request: &Request, method: &str, call: &Params) -> Refusal {
+        let Some(payment) = (method == FILL).then(|| Payment::of(method, call)).flatten() else {
+            return Refusal::Outright;
+        };
+        self.replace(request, payment.from, Some(Decision::Refused { rank: request.rank() }));
+        let takes_prices = request.patient_path.is_some() && payment.leaves_prices_open();
+        if takes_prices { Refusal::WithPrices } else { Refusal::Outright }
     }
 
     /// Gives the decision that stood.
@@ -169,6 +184,7 @@ fn prices_alone(chain_id: u64, tip: u128) -> Encoded {
 mod tests {
     use futures::FutureExt;
     use kestrel_admission::Caller;
+    use kestrel_rpc_types::limits::BEGINNING_TIME;
     use serde_json::{Value, json};
 
     use super::*;
@@ -239,6 +255,18 @@ mod tests {
         let nonce = async |of| newcomers.let_in(&request, NONCE, &call(json!(of))).await;
         assert_eq!([nonce(OTHER).await, nonce(PAYER).await], [Ok(()), Err(Refusal::Outright)]);
         assert_eq!(nonce(PAYER).await, Ok(()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_fill_that_an_rpc_node_turns_away_is_refused_as_here_and_so_is_the_next_payment() {
+        let (newcomers, request) = (Newcomers::new(BEGINNING_TIME), at(Some("/wallet")));
+        let fill = |from| call(json!({ "from": from }));
+        assert_eq!(newcomers.refuse_late(&request, FILL, &fill(PAYER)), Refusal::WithPrices);
+        assert_eq!(newcomers.let_in(&request, FILL, &fill(OTHER)).await, Err(Refusal::WithPrices));
+        tokio::time::advance(NEXT_CALL_TIME / 2).await;
+        let nonce = newcomers.let_in(&request, NONCE, &call(json!(PAYER))).await;
+        assert_eq!(nonce, Err(Refusal::Outright));
+        assert_eq!(newcomers.let_in(&request, FILL, &fill(PAYER)).await, Ok(()));
     }
 
     #[tokio::test(start_paused = true)]

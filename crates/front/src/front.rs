@@ -7,11 +7,12 @@ use std::{sync::Arc, time::Instant};
 use alloy_primitives::U64;
 use axum::{
     http::{HeaderValue, header},
-    middleware::from_fn,
+    middleware::from_fn_with_state,
 };
 use futures::FutureExt;
+use kestrel_access::TokenChecker;
 use kestrel_admission::{
-    Budget, Request, Responding, Site,
+    Budget, Request, Site,
     jsonrpc::{Answer, Encoded, Methods, Params, Service},
 };
 use kestrel_node::{Node, data_dir::DataIdentity};
@@ -32,6 +33,7 @@ use crate::{
     remote::Remote,
     repeating::should_repeat,
     send::{Admission, SEND},
+    stalls::outlast_stalls,
     waking::Waking,
 };
 
@@ -64,24 +66,17 @@ pub fn serve(
 fn site(methods: Methods, node: &Node) -> Site {
     let service = Service { methods, limits: limits::SERVER, tokens: None, losable: SEND };
     let site = service.site(&node.limits, &node.net);
+    let page = from_fn_with_state(page::site_script(node), page::serve);
     // The node holds no keys and takes no cookies, so a page from any origin may call it.
-    site.map_router(|router| router.layer(from_fn(page::serve)).layer(CorsLayer::permissive()))
-        .around_calls(with_headers)
-}
-
-fn with_headers(responding: Responding) -> Responding {
-    Box::pin(async move {
-        let mut response = responding.await;
-        let headers = response.headers_mut();
-        for name in [header::ACCESS_CONTROL_ALLOW_ORIGIN, header::ACCESS_CONTROL_EXPOSE_HEADERS] {
-            headers.insert(name, HeaderValue::from_static("*"));
-        }
-        response
-    })
+    site.map_router(|router| router.layer(page).layer(CorsLayer::permissive())).stamping_calls(
+        [header::ACCESS_CONTROL_ALLOW_ORIGIN, header::ACCESS_CONTROL_EXPOSE_HEADERS]
+            .map(|name| (name, HeaderValue::from_static("*"))),
+    )
 }
 
 fn methods(backend: Arc<dyn Backend>, holds: &Arc<Holds>, node: &Node) -> Methods {
     let admission = Arc::new(Admission::spawn(backend.clone(), node));
+    node.net.spawn(outlast_stalls(backend.clone(), admission.newcomers.turnstile.clone()));
     let (mut table, sends) = (Methods::default(), admission.clone());
     // A send passes a gate of its own, since `busy` would promise that the log has no copy.
     table.add_grouped(SEND, move |request, calls| {
@@ -93,10 +88,13 @@ fn methods(backend: Arc<dyn Backend>, holds: &Arc<Holds>, node: &Node) -> Method
     add_sync_send(&mut table, admission.clone(), holds.clone(), node);
     table.budget(Budget::new(limits::CALLS));
     add_constants(&mut table, node.genesis.params.chain_id);
-    add_beginnings(&mut table, &backend);
+    add_beginnings(&mut table, &backend, &admission.newcomers);
     add_reads(&mut table, &backend, Waking::spawn(&node.net));
     add_freshness(&mut table, &backend, &node.data);
     table.should_repeat = Some(should_repeat);
+    if node.genesis.is_private() {
+        table.viewers = Some(Arc::new(TokenChecker::spawn(node.genesis.params.chain_id)));
+    }
     let [receipts, transactions, polls] = [holds; 3].map(Arc::clone);
     table.add(RECEIPT, move |request, call| {
         let holds = receipts.clone();

@@ -10,6 +10,8 @@ mod page;
 mod remote;
 mod repeating;
 mod send;
+mod stalls;
 mod waking;
 
 pub use front::{run, serve};
+pub use stalls::outlast_stalls;

@@ -1,11 +1,14 @@
 //! Serves the page's files from the binary.
 
 use axum::{
-    extract::Request,
+    body::Bytes,
+    extract::{Request, State},
     http::{Method, header},
     middleware::Next,
     response::{IntoResponse, Response},
 };
+use kestrel_node::Node;
+use serde_json::json;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
@@ -28,20 +31,27 @@ const FILES: &[(&str, &str, &str)] = &[
 const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; \
                       frame-ancestors 'none'; require-trusted-types-for 'script'";
 
+/// The script that tells the page which node serves it, and what a coin is called.
+pub fn site_script(node: &Node) -> Bytes {
+    let (name, currency) = (node.net.name(), node.genesis.currency);
+    format!("export const site = {};\n", json!({ "name": name, "currency": currency })).into()
+}
+
 /// Middleware, because a WebSocket starts with a `GET` of the same path as the page.
-pub async fn serve(request: Request, next: Next) -> Response {
+pub async fn serve(State(site_script): State<Bytes>, request: Request, next: Next) -> Response {
     let is_read = matches!(*request.method(), Method::GET | Method::HEAD)
         && !request.headers().contains_key(header::UPGRADE);
-    match FILES.iter().find(|(path, ..)| is_read && *path == request.uri().path()) {
-        Some(&(_, media_type, contents)) => {
-            let headers = [
-                (header::CONTENT_TYPE, media_type),
-                (header::CONTENT_SECURITY_POLICY, POLICY),
-                (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
-                (header::CACHE_CONTROL, "no-cache"),
-            ];
-            (headers, contents).into_response()
-        }
-        None => next.run(request).await,
-    }
+    let file = match request.uri().path() {
+        _ if !is_read => None,
+        "/page/site.js" => Some((SCRIPT, site_script)),
+        path => FILES.iter().find(|it| it.0 == path).map(|it| (it.1, it.2.into())),
+    };
+    let Some((media_type, contents)) = file else { return next.run(request).await };
+    let headers = [
+        (header::CONTENT_TYPE, media_type),
+        (header::CONTENT_SECURITY_POLICY, POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::CACHE_CONTROL, "no-cache"),
+    ];
+    (headers, contents).into_response()
 }

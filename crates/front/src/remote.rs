@@ -1,8 +1,9 @@
 //! The backend of a front node, which asks rpc nodes.
 
-mod common;
+mod gathered;
 mod generations;
 mod nodes;
+mod offers;
 mod reading;
 mod session;
 mod shown;
@@ -45,7 +46,7 @@ use tokio::{
 };
 
 use self::{
-    common::CommonReads,
+    gathered::GatheredReads,
     generations::Generations,
     nodes::{Nodes, RpcNode},
     reading::SharedResults,
@@ -68,7 +69,8 @@ struct Shared {
     genesis_params: Arc<kestrel_protocol::Params>,
     nodes: RwLock<Nodes>,
     shared_results: SharedResults,
-    common_reads: CommonReads,
+    offers: offers::Offers,
+    gathered_reads: GatheredReads,
     /// Each node's head and its end in the log, and the newest of those.
     heads: Mutex<BTreeMap<String, (u64, Position)>>,
     head: watch::Sender<(u64, Position)>,
@@ -93,7 +95,8 @@ impl Remote {
             genesis_params: node.genesis.params.clone().into(),
             nodes: RwLock::default(),
             shared_results: SharedResults::default(),
-            common_reads: CommonReads::spawn(shared),
+            offers: Default::default(),
+            gathered_reads: GatheredReads::spawn(shared),
             heads: Mutex::default(),
             head: watch::Sender::default(),
             shown: ShownSoFar::new(node.data.clone()).into(),
@@ -245,9 +248,11 @@ impl Backend for Remote {
             let head = shared.head.borrow().0;
             return ready(vec![answer(Ok(sync_progress([head; 3]))); calls.len()]).boxed();
         }
-        if let Some(place) = CommonReads::place_of(method, &calls) {
-            let request = request.clone();
-            return Box::pin(async move { vec![shared.common_reads.read(&request, place).await] });
+        if let Some(place) = GatheredReads::place_of(request, method, &calls) {
+            let (request, call) = (request.clone(), text_of(&calls[0]));
+            return Box::pin(async move {
+                vec![shared.gathered_reads.read(&request, place, call).await]
+            });
         }
         let (owner, count) =
             (calls.first().and_then(|call| shared.owner(method, call)), calls.len());

@@ -33,7 +33,7 @@ use kestrel_rpc_types::{
     backend::Backend,
     case::GROUP,
     error::{Error, Result, Shed},
-    limits::{CHECK_QUEUE_TIME, SEND_TIME, SEND_UNIT_BYTES, SENDS},
+    limits::{BEGINNING_TIME, CHECK_QUEUE_TIME, SEND_TIME, SEND_UNIT_BYTES, SENDS},
 };
 use tokio::time::timeout_at;
 
@@ -41,6 +41,7 @@ use self::{
     append::Appender, batch::Batch, checker::Checker, pace::RejectionPace,
     senders_head::SendersHead,
 };
+use crate::beginning::Newcomers;
 
 pub const SEND: &str = "eth_sendRawTransaction";
 /// Each group holds a unit of [`SENDS`] or more. One that found these queues full would be in doubt.
@@ -55,6 +56,7 @@ pub struct Admission {
     data: DataIdentity,
     health: Health,
     gate: Gate,
+    pub newcomers: Arc<Newcomers>,
     pub senders_head: SendersHead,
     pace: RejectionPace,
     checker: Checker,
@@ -67,6 +69,7 @@ impl Admission {
             data: node.data.clone(),
             health: node.health.clone(),
             gate: Gate::new(SENDS),
+            newcomers: Newcomers::new(BEGINNING_TIME).into(),
             senders_head: SendersHead::new(backend.clone()),
             pace: RejectionPace::new(),
             checker: Checker::spawn(backend.clone()),
@@ -79,7 +82,7 @@ impl Admission {
     pub async fn send_all(&self, request: &Request, raws: Vec<Bytes>) -> Vec<Result<TxHash>> {
         let arrived = Instant::now();
         self.senders_head.note_send(request);
-        let answers = if self.can_soon_judge(arrived).await
+        let mut answers = if self.can_soon_judge(arrived).await
             && let began = Instant::now()
             && let answers = self.send_in_groups(request, &raws, arrived).await
             && self.can_vouch_for(began)
@@ -88,7 +91,19 @@ impl Admission {
         } else {
             all_in_doubt(&raws)
         };
+        // Its queues are full because nothing leaves them, so waiting at this node would not help.
+        if self.appender.is_unanswered() && !self.health.is_in_service() {
+            for answer in &mut answers {
+                if let Err(Error::Overloaded(hash, _)) = *answer {
+                    *answer = Err(Error::CutOff(hash));
+                }
+            }
+        }
         count_failures(&answers);
+        // A wallet sends alone. It is far better turned away before it has signed.
+        if let [Err(Error::Overloaded(_, Shed::NoRoom(_)))] = answers[..] {
+            self.newcomers.turnstile.note_shed(request);
+        }
         let pacing = self.pace.wait_after(request, &answers, raws.iter().map(|raw| raw.len()));
         timeout_at((arrived + SEND_TIME).into(), pacing).await.ok();
         answers
@@ -169,6 +184,7 @@ fn count_failures(answers: &[Result<TxHash>]) {
             Error::AlreadyRefused(_) => "refused",
             Error::Repeat(_) | Error::AlreadyRefusing { .. } => "already_known",
             Error::Overloaded(..) => "overloaded",
+            Error::Forbidden(_) => "forbidden",
             _ => "in_doubt",
         });
     for run in reasons.collect::<Vec<_>>().chunk_by(|a, b| a == b) {

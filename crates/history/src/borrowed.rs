@@ -112,4 +112,22 @@ impl History {
         let found = reach.wait(try_join_all(searches))?;
         Ok(found.into_iter().flatten().any(|entry| key.place(entry).is_some()))
     }
+
+    /// The block that these parts name for each outcome that may be this transaction's. The digests
+    /// vouch for how many those are, and not for their numbers.
+    pub fn outcomes_listed(&self, parts: &[Part], hash: TxHash, reach: Reach) -> Result<Vec<u64>> {
+        let key = Key::tx(hash);
+        let list = async |part: &Part| {
+            let (mut least, mut numbers) = (Some(key.least_entry()), Vec::new());
+            while let Some(from) = least
+                && let Some(entry) = part.ceiling(&self.storage, from, reach).await?
+                && key.place(entry).is_some()
+            {
+                numbers.extend(digested(entry).map(|(_, number)| number));
+                least = entry.checked_add(1);
+            }
+            Ok::<_, HistoryError>(numbers)
+        };
+        Ok(reach.wait(try_join_all(parts.iter().map(list)))?.concat())
+    }
 }

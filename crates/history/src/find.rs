@@ -1,5 +1,5 @@
 //! Searches the index: the keys in memory, then the parts on this disk from the newest back, and
-//! then all the parts in the archive at once.
+//! then all the parts in the archive at once. It skips those whose [filters](crate::filters) lack the key.
 
 use futures::future::join_all;
 
@@ -53,6 +53,9 @@ impl History {
         for part in contents.parts.iter().rev().filter(|it| needs_parts && it.blocks.end > since) {
             if search.is_settled {
                 break;
+            }
+            if reach >= Reach::Disk && self.filters.rule_out(part, least) {
+                continue;
             }
             match ceiling(part, least, reach.min(Reach::Disk)) {
                 Err(HistoryError::OutOfReach) if reach > Reach::Disk => archived.push(part),

@@ -24,6 +24,7 @@ mod borrowed;
 mod catalog;
 mod error;
 mod files;
+mod filters;
 mod find;
 mod keys;
 mod open;
@@ -70,6 +71,7 @@ pub struct History {
     /// Whoever changes the contents, or deletes a file, holds this.
     changes: Mutex<Changes>,
     scrubbed_to: AtomicU64,
+    filters: filters::Filters,
 }
 
 #[derive(Default)]

@@ -84,6 +84,7 @@ impl History {
             .into(),
             changes: Default::default(),
             scrubbed_to: scrubbed_to.into(),
+            filters: Default::default(),
             storage,
             setup,
         };

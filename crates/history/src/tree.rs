@@ -28,6 +28,12 @@ pub(crate) struct Root {
     height: u8,
 }
 
+impl Root {
+    pub fn is_leaf(&self) -> bool {
+        self.height == 0
+    }
+}
+
 pub(crate) fn key_of(record: &[u8]) -> u128 {
     u128::from_be_bytes(*record.first_chunk().expect("a record starts with its key"))
 }

@@ -11,7 +11,7 @@ use kestrel_net::threads::yielding;
 use parking_lot::{Condvar, Mutex};
 
 use self::{retention::Retention, scrub::Scrub};
-use crate::{History, HistoryError, Part, Reach, error::Result};
+use crate::{History, HistoryError, Part, Reach, error::Result, filters::Filtering};
 
 /// The pause of a job that has nothing to do, or has failed.
 pub(crate) const ROUND: Duration = Duration::from_millis(if cfg!(test) { 10 } else { 500 });
@@ -47,6 +47,8 @@ impl Upkeep {
             }
             stepped
         })?;
+        let mut filtering = Filtering::default();
+        upkeep.spawn("filter", "filter the index", move |history, _| filtering.step(history))?;
         if upkeep.history.storage.remote.is_some() && upkeep.history.setup.may_upload {
             let merge = |history: &History, _: &Jobs| history.merge(Reach::Archive);
             upkeep.spawn("merge-archived", "merge the index", merge)?;

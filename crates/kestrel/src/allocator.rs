@@ -6,7 +6,10 @@ mod recent;
 use std::{
     alloc::{GlobalAlloc, Layout},
     cell::Cell,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -30,7 +33,11 @@ pub(crate) fn keep_freed_memory() {
 
 static GIVES_BACK_PROMPTLY: AtomicBool = AtomicBool::new(false);
 
-/// While this is set, free memory goes back to the kernel whenever a thread tidies its pages.
+/// Memory that goes back must be cleared and mapped again for the next block. At every tidying, that took a
+/// fifth of a small verifier's time.
+const GIVING_BACK_INTERVAL: Duration = Duration::from_secs(10);
+
+/// While this is set, free memory goes back to the kernel that often.
 #[cfg(target_os = "linux")]
 pub(crate) fn give_back_promptly(is_prompt: bool) {
     GIVES_BACK_PROMPTLY.store(is_prompt, Relaxed);
@@ -84,8 +91,19 @@ fn tidy_if_due() {
     if DUE.get().is_none_or(|due| due <= now) {
         DUE.set(Some(now + TIDYING_INTERVAL));
         // SAFETY: any thread may collect its own pages between two calls of the allocator.
-        unsafe { libmimalloc_sys::mi_collect(GIVES_BACK_PROMPTLY.load(Relaxed)) }
+        unsafe { libmimalloc_sys::mi_collect(is_time_to_give_back(now)) }
     }
+}
+
+/// It is true for only one thread in each interval.
+fn is_time_to_give_back(now: Instant) -> bool {
+    static DUE: Mutex<Option<Instant>> = Mutex::new(None);
+    GIVES_BACK_PROMPTLY.load(Relaxed)
+        && DUE.try_lock().is_ok_and(|mut due| {
+            let is_due = due.is_none_or(|due| due <= now);
+            *due = if is_due { Some(now + GIVING_BACK_INTERVAL) } else { *due };
+            is_due
+        })
 }
 
 // SAFETY: a block whose layout has a class is taken and given back through that class alone, and is
@@ -145,7 +163,7 @@ unsafe impl GlobalAlloc for Allocator {
 #[cfg(test)]
 #[allow(unsafe_code)]
 mod tests {
-    use std::{sync::Mutex, thread};
+    use std::thread;
 
     use rand::prelude::*;
 

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, parser::ValueSource};
 
 use crate::commands::{
-    archive, audit, backup, bench, bootstrap, certificates, completions, devnet,
+    access, archive, audit, backup, bench, bootstrap, certificates, completions, devnet,
     harrowgate::{bank, operator},
     init, make_token, node, ok_to_stop, participant, replica, status,
 };
@@ -35,6 +35,7 @@ enum Command {
     Bank(bank::Args),
     Operator(operator::Args),
     Participant(participant::Args),
+    Access(access::Args),
     Audit(audit::Args),
     Bench(bench::Args),
     MakeToken(make_token::Args),
@@ -76,6 +77,7 @@ impl Cli {
             Command::Bank(args) => block_on(bank::run(args)).map(succeeded),
             Command::Operator(args) => block_on(operator::run(args)).map(succeeded),
             Command::Participant(args) => block_on(participant::run(args)).map(succeeded),
+            Command::Access(args) => block_on(access::run(args)).map(succeeded),
             Command::Audit(args) => Ok(audit::run(args)),
             Command::Bench(args) => bench::run(args),
             Command::Replica(args) => block_on(replica::run(args)).map(succeeded),

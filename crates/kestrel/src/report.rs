@@ -11,9 +11,10 @@ use std::{
 };
 
 use alloy_primitives::{B256, U64};
+use kestrel_node::cause::Cause;
 use kestrel_node::survey::{
-    NodeReport, State, confirmers, is_barred, missing, protocol_version, refusals,
-    shown_confirmers, strays, voters,
+    NodeReport, State, confirmers, is_barred, protocol_version, refusals, shown_confirmers, strays,
+    voters,
 };
 use kestrel_protocol::Role;
 use kestrel_retention::RESTORE_LOSS;
@@ -25,8 +26,6 @@ use crate::client::{Client, JsonRpc};
 /// The node has just said that it is ready, so this only has to end a call to one that hangs.
 const PIPELINE_TIMEOUT: Duration = Duration::from_secs(10);
 const LEADER_POLL: Duration = Duration::from_millis(250);
-/// What a builder waits for once the next block has every confirmation.
-const COMMIT: &str = "Harrowgate to commit";
 /// The most blocks or node names on one screen. `--json` has them all.
 const SHOWN: usize = 12;
 
@@ -34,6 +33,8 @@ const SHOWN: usize = 12;
 #[serde(rename_all = "camelCase")]
 pub struct Report {
     stalled: bool,
+    /// The rpc node has seen no commit since it started, and cannot tell that the chain moves.
+    checking: bool,
     waiting_for: String,
     /// A restore from the archive would be refused, or leave a hole. `refusals` says why.
     unrestorable: bool,
@@ -71,6 +72,8 @@ struct Pipeline {
     #[serde(deserialize_with = "quantity")]
     open_transactions: u64,
     stalled: bool,
+    #[serde(default)]
+    checking: bool,
     waiting_for: String,
 }
 
@@ -117,32 +120,27 @@ impl Report {
         // Its certificate may be from the operator's own authority, or for a balancer's name.
         let json_rpc = JsonRpc::for_monitoring()?;
         let pipeline = json_rpc.call::<Pipeline>(&urls, None, "kestrel_getPipeline", json!([]));
-        let pipeline =
-            tokio::time::timeout(PIPELINE_TIMEOUT, pipeline).await.ok().and_then(Result::ok);
+        // A private chain shows it only to auditors, and at the ops port.
+        let pipeline = match best.and_then(|(_, node)| node.details.get("pipeline")) {
+            Some(shown) => Pipeline::deserialize(shown).ok(),
+            None => {
+                tokio::time::timeout(PIPELINE_TIMEOUT, pipeline).await.ok().and_then(Result::ok)
+            }
+        };
 
         let (current, protocol_version) = match client.cluster.operator_net() {
             Ok(net) => tokio::join!(confirmers(&net, &nodes), protocol_version(&net, &nodes)),
             Err(_) => (None, None),
         };
         let current = current.or_else(|| shown_confirmers(&nodes)).unwrap_or_default();
-        let mut missing = missing(&nodes, &current);
-        if pipeline.is_none() {
-            missing.push("an rpc node (none answers)".into());
-        }
-        let fronts = Vec::from_iter(nodes.iter().filter(|node| node.role == Role::Front));
-        // Fronts wait for the other roles, so naming them as well would mislead.
-        if missing.is_empty() && !fronts.is_empty() && !fronts.iter().any(|it| it.is_ready()) {
-            missing.push("a front (none is ready, so no wallet is served)".into());
-        }
-        let (mut pipeline, unarchived) = (pipeline.unwrap_or_default(), archive::problems(&nodes));
-        if pipeline.waiting_for == "confirmations" && has_confirmations(&nodes) {
-            pipeline.waiting_for = COMMIT.into();
-        }
+        let cause = Cause::find(&nodes, &current, pipeline.is_some());
+        let (pipeline, unarchived) = (pipeline.unwrap_or_default(), archive::problems(&nodes));
         let unseen = unseen_leaders(&nodes);
         Ok(Self {
             leader_unseen: !unseen.is_empty(),
-            stalled: pipeline.stalled || !missing.is_empty(),
-            waiting_for: if missing.is_empty() { pipeline.waiting_for } else { missing.join("; ") },
+            stalled: pipeline.stalled || !cause.missing.is_empty(),
+            checking: pipeline.checking,
+            waiting_for: cause.waiting_for(&pipeline.waiting_for),
             unrestorable: !unarchived.is_empty()
                 || [
                     "archiveTailProblem",
@@ -183,15 +181,6 @@ fn generation(nodes: &[NodeReport]) -> Option<u64> {
     ranked.max().map(|(.., generation)| generation)
 }
 
-/// Whether the next block has them all. An rpc node cannot tell, since only builders see them.
-fn has_confirmations(nodes: &[NodeReport]) -> bool {
-    let builders = nodes.iter().filter(|node| node.role == Role::Builder);
-    let head = |node: &NodeReport| node.details.get("head").and_then(Value::as_u64);
-    let newest = builders.clone().map(head).max().flatten();
-    let mut current = builders.filter(|node| head(node) == newest);
-    current.any(|node| node.details.get("waitingFor").is_some_and(|it| it == COMMIT))
-}
-
 /// Only a leader knows the state of the archive, of a review and of the voters.
 fn unseen_leaders(nodes: &[NodeReport]) -> Vec<String> {
     let has = |role, is: fn(&NodeReport) -> bool| nodes.iter().any(|it| it.role == role && is(it));
@@ -224,7 +213,11 @@ impl fmt::Display for Report {
         for (name, alarm) in alarms.take(SHOWN) {
             writeln!(f, "ALARM on {name}, {alarm}")?;
         }
-        let verdict = if self.stalled { "STALLED" } else { "Running" };
+        let verdict = match (self.stalled, self.checking) {
+            (true, _) => "STALLED",
+            (_, true) => "Checking",
+            _ => "Running",
+        };
         writeln!(f, "{verdict}, waiting for {}", self.waiting_for)?;
         write!(f, "{}", self.mandates)?;
         let leaders = self.nodes.iter().filter(|node| node.leads());
@@ -340,8 +333,13 @@ mod tests {
             health.set("waitingFor", waiting_for.to_string());
             NodeReport::new("builder", Role::Builder, None, Some(health.status()))
         };
-        let unconfirmed = || (7, WaitingFor::Confirmations(vec!["east".into()]));
-        assert!(has_confirmations(&[unconfirmed(), (7, WaitingFor::Commit)].map(builder)));
-        assert!(!has_confirmations(&[unconfirmed(), (6, WaitingFor::Commit)].map(builder)));
+        let cause = |other| {
+            let builders = [(7, WaitingFor::Confirmations(vec!["east".into()])), other];
+            let mut cause = Cause::find(&builders.map(builder), &[], true);
+            cause.missing.clear();
+            cause.waiting_for("confirmations")
+        };
+        assert_eq!(cause((7, WaitingFor::Commit)), "Harrowgate to commit");
+        assert_eq!(cause((6, WaitingFor::Commit)), "confirmations");
     }
 }

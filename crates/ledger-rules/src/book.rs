@@ -169,6 +169,12 @@ impl Book {
         &mut self.shards[slot.shard as usize].open[slot.index as usize]
     }
 
+    /// Brings these allocations into the cache. In loops this tight, the waits for memory overlap.
+    pub fn read_ahead(&self, ids: impl Iterator<Item = B256>) {
+        let slots = Vec::from_iter(ids.filter_map(|id| self.slot(id)));
+        std::hint::black_box(slots.into_iter().fold(0, |sum, slot| sum ^ self.touch(slot)));
+    }
+
     /// Reads all of an allocation's memory, and returns nothing of use.
     pub fn touch(&self, slot: Slot) -> u64 {
         let Open { id, allocation, places } =

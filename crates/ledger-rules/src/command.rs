@@ -2,7 +2,7 @@
 
 use kestrel_machine::{Step, Tables};
 use kestrel_protocol::{
-    Fork, Position, Submission,
+    Fork, Leg, Position, Submission,
     activation::{Activate, KnownVersion},
     encoding::Extensible,
     holds::{ExtendHolds, Extended, Object, ReportOrder, StoredExtension},
@@ -14,7 +14,8 @@ use kestrel_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Admitted, CarryOver, Ledger, LostDeadlines, NewRun, OldRows, Screened, Write, Written, v1,
+    Action, Admitted, CarryOver, Ledger, LostDeadlines, NewRun, OldRows, Screened, Write, Written,
+    screening::legs_of, v1,
 };
 
 /// A command as it is stored, under the version of the rules that apply it.
@@ -143,6 +144,7 @@ impl Ledger {
         screened: Option<Position>,
         tables: &mut dyn Tables,
     ) -> Reply {
+        self.read_ahead_for(&command);
         match command {
             Command::Screened(screened, command) => {
                 self.dispatch(*command, self.screened_end(screened), tables)
@@ -232,6 +234,23 @@ impl Ledger {
                 Reply::Nothing
             }
         }
+    }
+
+    /// An edit or a leg mostly waits for its source to come from memory.
+    fn read_ahead_for(&self, command: &Command) {
+        let source = |write: &Write| match write.action {
+            Action::Edit(id, _) => Some(id),
+            _ => None,
+        };
+        let call = match command {
+            Command::Writes(writes) => {
+                return self.book.read_ahead(writes.iter().filter_map(source));
+            }
+            Command::Extend { call, .. } => call,
+            Command::Continue { call, .. } => &call.call,
+            _ => return,
+        };
+        self.book.read_ahead(legs_of(call).map(Leg::source));
     }
 
     /// Does in one step what a replica does with an [`ExtendHolds`], for a ledger in memory.

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use alloy_primitives::B256;
@@ -17,7 +18,7 @@ use super::{
     book::Book,
     filing::Unfiled,
     history::{History, Key},
-    holds::{DeadlineState, Holds},
+    holds::{DeadlineState, Holds, Passed},
     log_recovery::Fencing,
     lost_refusals::LostRefusals,
     mandates::Standings,
@@ -84,7 +85,7 @@ pub struct Ledger {
     // The parties.
     pub(super) registry: Arc<Registry>,
     pub(super) retired: BTreeSet<BankId>,
-    pub(super) tokens: BTreeMap<B256, Party>,
+    pub(super) tokens: super::tokens::Tokens,
     /// The read-only ones.
     pub(super) readers: BTreeMap<B256, Reader>,
     pub(super) confirmers: Confirmers,
@@ -123,6 +124,7 @@ pub struct Ledger {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Seen {
     pub skipped: Skipped,
+    pub passed: Passed,
     /// The latest ledger keys, each with the salt of the key that it replaced.
     pub rotations: Vec<(kestrel_protocol::PublicKey, Option<B256>)>,
 }
@@ -139,6 +141,8 @@ impl Machine for Ledger {
     type Command = Entry;
     type Reply = Reply;
 
+    /// Under load the lead builder's calls come every 10 ms, and their entries take the writes along.
+    const CROWDED_SPACING: Duration = Duration::from_millis(15);
     const FORMAT: u32 = 4;
     const OLDEST_FORMAT: u32 = 1;
     const TABLES: &'static [Table] = tables::ALL;
@@ -202,7 +206,7 @@ impl Ledger {
             schedule: Schedule::opening(&genesis_config.params),
             registry: genesis_config.registry.clone(),
             retired: BTreeSet::new(),
-            tokens: genesis_config.tokens.clone(),
+            tokens: genesis_config.tokens.clone().into(),
             readers: BTreeMap::new(),
             confirmers: Confirmers { keys: genesis_config.confirmers.clone(), epoch: 0 },
             standings: Standings::default(),

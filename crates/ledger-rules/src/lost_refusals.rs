@@ -30,9 +30,10 @@ impl Ledger {
         self.lost_refusals.len()
     }
 
-    /// Outside a review, an rpc node has no say in what may run.
+    /// An rpc node has a say in what may run only in a review, or while a log is being recovered that
+    /// may have lost expired transactions.
     pub fn is_news(&self, report: &KeepRefused) -> bool {
-        self.is_closed()
+        (self.is_closed() || (self.deadlines.is_some() && self.log_forced_s().is_none()))
             && self.has(Fork::RefusalsAreKept)
             && report.after == self.recovery()
             && self.lost_refusals.len() < Amendment::MAX_REFUSED

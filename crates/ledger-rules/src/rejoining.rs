@@ -17,7 +17,8 @@ use kestrel_protocol::{Fork, encoding::Extensible};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BankId, CommandError, Done, Kind, Ledger, Outcome, Party, Stage, Takeover, tables::ROOT,
+    BankId, CommandError, Done, Kind, Ledger, Outcome, Party, Stage, Takeover, Waiting,
+    tables::ROOT,
 };
 
 const ROW: &[u8] = b"rejoining";
@@ -73,9 +74,20 @@ impl Ledger {
         parties.filter(|party| !matches!(party, Party::Bank(bank) if self.is_retired(*bank)))
     }
 
+    /// The bank that has ended its token in a review, and asked for this one.
+    pub fn bank_awaiting(&self, token_hash: B256) -> Option<BankId> {
+        self.requests.iter().find_map(|request| match *request {
+            Waiting::Takeover(it) if it.token_hash == token_hash => {
+                Some(it.bank).filter(|bank| self.lacks_token(Party::Bank(*bank)))
+            }
+            _ => None,
+        })
+    }
+
     /// Whether the operator has frozen it, or the ledger has reopened without it.
     pub fn is_frozen(&self, bank: BankId) -> bool {
-        self.account(bank).frozen || !(self.is_closed() || self.has_rejoined(Party::Bank(bank)))
+        self.account(bank).frozen
+            || !(self.is_closed() || self.has_rejoined(Party::Bank(bank)) || self.is_retired(bank))
     }
 
     /// For `kestrel status`.
@@ -117,7 +129,9 @@ impl Ledger {
     }
 
     fn tell_of_freeze(&mut self, party: Party, kind: Kind, tables: &mut dyn Tables) {
-        if matches!(party, Party::Bank(bank) if !self.account(bank).frozen) && !self.is_closed() {
+        if matches!(party, Party::Bank(bank) if !self.account(bank).frozen && !self.is_retired(bank))
+            && !self.is_closed()
+        {
             self.tell_with_operator(party, kind, tables);
             self.book.changes.record(None);
         }

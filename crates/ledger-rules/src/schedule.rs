@@ -129,6 +129,7 @@ impl Schedule {
             log: params.log_terms(),
             min_gas_price: prices.fold(self.at(next_block).params.min_gas_price, u64::max),
             ledger_key: params.ledger_key.into(),
+            fee_account: Some(params.operator),
         }
     }
 

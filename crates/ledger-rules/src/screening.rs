@@ -7,7 +7,7 @@
 
 use alloy_primitives::{FixedBytes, map::FbHashSet};
 use kestrel_machine::ReadTables;
-use kestrel_protocol::{Position, Question, holds::ExtendHolds};
+use kestrel_protocol::{Leg, Position, Question, holds::ExtendHolds};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -15,8 +15,9 @@ use super::{
     history::{Key, Subject},
 };
 
-/// Each of the two sets stays within the processor's cache.
-const IDS_PER_SET: usize = 28_000;
+/// Half a second's worth while a large block is filed, which outlasts a command's way from a distant site.
+/// With less, a replica that is late would go to the disk for every ID, and become later still.
+const IDS_PER_SET: usize = 114_000;
 
 /// No ID of a command was in the rows before `end`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -39,14 +40,17 @@ impl Ledger {
 
 /// Whether `tables` have none of the IDs of the call's legs.
 pub fn has_only_new_ids(call: &ExtendHolds, tables: &dyn ReadTables) -> bool {
-    let mut legs = call.predictions.iter().flat_map(|(question, _)| match question {
+    !legs_of(call).any(|leg| Key(Subject::Settlement, leg.id.as_slice()).exists(tables))
+}
+
+pub(super) fn legs_of(call: &ExtendHolds) -> impl Iterator<Item = &Leg> {
+    call.predictions.iter().flat_map(|(question, _)| match question {
         Question::Legs { legs, .. } => &legs.legs[..],
         Question::Open { .. }
         | Question::Close(_)
         | Question::TimedClose(..)
         | Question::Rebuild => &[],
-    });
-    !legs.any(|leg| Key(Subject::Settlement, leg.id.as_slice()).exists(tables))
+    })
 }
 
 /// The keys that the index has gained lately. It only saves time, so it is not part of the state.

@@ -89,9 +89,10 @@ impl SourceFeed {
         let changes = changes.take(CHANGES_PER_BATCH);
         version += changes.len() as u64;
         let mut seen = B256Set::default();
-        let changed = changes.flatten().filter(|id| seen.insert(**id));
+        let changed = Vec::from_iter(changes.flatten().filter(|id| seen.insert(**id)));
+        book.read_ahead(changed.iter().map(|id| **id));
         let announced = |id: B256| ledger.announced(id, book.open(id)?);
-        batch.sources.extend(changed.map(|id| (*id, announced(*id))));
+        batch.sources.extend(changed.into_iter().map(|id| (*id, announced(*id))));
 
         let page_end = batch.sources.len() + SOURCES_PER_PAGE;
         while self.shards < SHARDS && batch.sources.len() < page_end {

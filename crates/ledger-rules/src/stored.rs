@@ -223,7 +223,7 @@ impl Ledger {
         self.now_ms = row.now_ms;
         self.head = row.head;
         self.cash = Cash { backing: row.backing, accounts: row.accounts.into_owned() };
-        self.tokens = row.tokens.into_owned();
+        self.tokens = row.tokens.into_owned().into();
         self.confirmers =
             Confirmers { keys: row.confirmers.into_owned(), epoch: row.confirmers_epoch };
         self.allocations_made = row.allocations_made;

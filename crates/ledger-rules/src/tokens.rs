@@ -1,5 +1,10 @@
 //! Replacing a party's token.
 
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Deref,
+};
+
 use alloy_primitives::B256;
 use kestrel_machine::{ReadTables, Tables, decode, encode};
 use kestrel_protocol::{BlockHash, Fork, encoding::Extensible};
@@ -45,6 +50,41 @@ struct RotationsRow {
     count: u32,
 }
 
+/// Whose each token that can write is, by its hash.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Tokens {
+    all: BTreeMap<B256, Party>,
+    /// Every write asks about these, and there may be thousands of others.
+    of_approver: BTreeSet<B256>,
+}
+
+impl From<BTreeMap<B256, Party>> for Tokens {
+    fn from(all: BTreeMap<B256, Party>) -> Self {
+        let of_approver = all.iter().filter(|(_, party)| **party == Party::Approver);
+        Self { of_approver: of_approver.map(|(hash, _)| *hash).collect(), all }
+    }
+}
+
+impl Deref for Tokens {
+    type Target = BTreeMap<B256, Party>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.all
+    }
+}
+
+impl Tokens {
+    pub fn insert(&mut self, hash: B256, party: Party) {
+        self.all.insert(hash, party);
+        *self = std::mem::take(&mut self.all).into();
+    }
+
+    fn remove_all_of(&mut self, party: Party) {
+        self.all.retain(|_, holder| *holder != party);
+        *self = std::mem::take(&mut self.all).into();
+    }
+}
+
 impl Ledger {
     /// Whether `init` made this token, and so wrote it to the deployment's files.
     fn is_first_token(&self, hash: &B256) -> bool {
@@ -53,7 +93,7 @@ impl Ledger {
 
     /// Until the approver has a token of its own, whoever ran `init` can be both officers.
     pub(super) fn has_two_officers(&self) -> bool {
-        self.tokens.iter().any(|(hash, it)| *it == Party::Approver && !self.is_first_token(hash))
+        self.tokens.of_approver.iter().any(|hash| !self.is_first_token(hash))
     }
 
     /// The operator's files may have every secret of genesis, so those lose rights once there are two officers.
@@ -65,7 +105,7 @@ impl Ledger {
 
     /// Whether it only reads.
     pub(super) fn is_spent_first_token(&self, hash: &B256) -> bool {
-        self.is_first_token(hash) && self.distrusts_first_secrets()
+        self.distrusts_first_secrets() && self.is_first_token(hash)
     }
 
     /// The members that still have the token that `init` made.
@@ -136,7 +176,7 @@ impl Ledger {
                 retire(old, party, tables);
             }
         }
-        self.tokens.retain(|_, holder| *holder != party);
+        self.tokens.remove_all_of(party);
         self.tokens.insert(hash, party);
         // Whoever had the old token may have made some.
         self.end_readers(party, None, tables);

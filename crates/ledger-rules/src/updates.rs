@@ -212,8 +212,33 @@ pub struct Update {
 pub(super) struct Feed {
     party: Party,
     last: u64,
-    unfinished: Vec<Update>,
+    unfinished: Chunk,
     unsaved: bool,
+}
+
+/// Updates as they are stored. Each is encoded once, while it is in the cache, and not at every checkpoint.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Chunk {
+    bytes: Vec<u8>,
+    starts: Vec<usize>,
+}
+
+impl Chunk {
+    fn push(&mut self, update: &Update) {
+        self.starts.push(self.bytes.len());
+        postcard::to_io(update, &mut self.bytes).expect("an update encodes");
+    }
+
+    /// The encoding of a list of its updates.
+    fn encoded(&self) -> Vec<u8> {
+        [&encode(&self.starts.len())[..], &self.bytes[..]].concat()
+    }
+
+    /// The bytes of up to this many of its newest updates.
+    fn newest(&self, count: u64) -> &[u8] {
+        let first = (self.starts.len() as u64).saturating_sub(count) as usize;
+        self.starts.get(first).map_or(&[][..], |start| &self.bytes[*start..])
+    }
 }
 
 /// Gives the table and the key of a feed's unfinished chunk.
@@ -222,7 +247,7 @@ type Locate = fn(&Feed) -> (Table, Vec<u8>);
 impl Feed {
     /// A feed with `last` updates, whose unfinished chunk is yet to be loaded.
     pub fn after(party: Party, last: u64) -> Self {
-        Self { party, last, unfinished: Vec::new(), unsaved: false }
+        Self { party, last, unfinished: Chunk::default(), unsaved: false }
     }
 
     /// Where the unfinished chunk is kept.
@@ -237,15 +262,17 @@ impl Feed {
 
     pub fn load_unfinished(&mut self, locate: Locate, tables: &dyn ReadTables) {
         let (table, key) = locate(self);
-        self.unfinished = tables.get(table, &key).map(|row| decode(&row)).unwrap_or_default();
+        let stored: Vec<Update> = tables.get(table, &key).map_or(Vec::new(), |row| decode(&row));
+        self.unfinished = Chunk::default();
+        stored.iter().for_each(|update| self.unfinished.push(update));
     }
 
     pub fn save_unfinished(&mut self, locate: Locate, tables: &mut dyn Tables) {
         if std::mem::take(&mut self.unsaved) {
             let (table, key) = locate(self);
-            match self.unfinished.is_empty() {
+            match self.unfinished.starts.is_empty() {
                 true => tables.delete(table, &key),
-                false => tables.put(table, &key, encode(&self.unfinished)),
+                false => tables.put(table, &key, self.unfinished.encoded().into()),
             }
         }
     }
@@ -263,19 +290,19 @@ impl Feed {
 
     pub fn push(&mut self, update: Update, history: &mut History, tables: &mut dyn Tables) {
         let (now_ms, chunk) = (update.time_ms, self.last / CHUNK);
-        self.unfinished.push(update);
+        self.unfinished.push(&update);
         self.last += 1;
         self.unsaved = true;
         if self.last.is_multiple_of(CHUNK) {
             let key = chunk_key(self.party, chunk);
-            history.put(Key(Subject::Updates, &key), &encode(&self.unfinished), now_ms, tables);
-            self.unfinished.clear();
+            history.put(Key(Subject::Updates, &key), &self.unfinished.encoded(), now_ms, tables);
+            self.unfinished.bytes.clear();
+            self.unfinished.starts.clear();
         }
     }
 
     pub fn recent(&self, after: u64) -> Recent {
-        let wanted = self.last.saturating_sub(after).min(self.unfinished.len() as u64) as usize;
-        let newest = self.unfinished[self.unfinished.len() - wanted..].to_vec();
+        let newest = self.unfinished.newest(self.last.saturating_sub(after)).to_vec();
         Recent { party: self.party, after, last: self.last, newest }
     }
 }
@@ -287,7 +314,8 @@ pub struct Recent {
     after: u64,
     /// The place of the party's latest update.
     pub last: u64,
-    newest: Vec<Update>,
+    /// One encoded update after another.
+    newest: Vec<u8>,
 }
 
 impl Recent {
@@ -305,9 +333,16 @@ impl Recent {
         let rows: Vec<_> = wanted
             .map(|chunk| Key(Subject::Updates, &chunk_key(self.party, chunk)).read(tables))
             .collect();
-        let newest = if rows.iter().all(Option::is_some) { &self.newest[..] } else { &[] };
+        let mut unread = if rows.iter().all(Option::is_some) { &self.newest[..] } else { &[] };
+        let newest = std::iter::from_fn(move || {
+            (!unread.is_empty()).then(|| {
+                let update: Update;
+                (update, unread) = postcard::take_from_bytes(unread).expect("an update decodes");
+                update
+            })
+        });
         let older = rows.into_iter().map_while(|row| Some(decode::<Vec<Update>>(&row?))).flatten();
-        older.skip(skipped).chain(newest.iter().cloned()).take(limit).collect()
+        older.skip(skipped).chain(newest).take(limit).collect()
     }
 }
 

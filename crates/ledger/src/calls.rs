@@ -9,8 +9,8 @@ use kestrel_protocol::{
     holds::{Object, ProvingLate, ReportOrder},
     judge::GetSettledIds,
     ledger::{
-        CheckArchived, CheckLegs, GetConfirmers, GetHead, GetReview, GetSettledAt, NoteLogRecovery,
-        ShowSignedHead, Verdict,
+        CheckArchived, CheckLegs, GetConfirmers, GetHead, GetReview, GetSettledAt, ShowSignedHead,
+        Verdict,
     },
     order::MAX_SIZE_KEPT,
     parameter::Parameter,
@@ -88,10 +88,6 @@ pub fn serve(net: &Net, replica: &Replica<Ledger>, reader: &Arc<Reader>, outages
     });
     let this = server.clone();
     net.handle(move |_: Caller, _: GetReview| this.clone().read(|ledger, _| ledger.review()));
-    let this = server.clone();
-    net.handle(move |_: Caller, NoteLogRecovery(log)| {
-        this.clone().submit(Command::NoteLogRecovery(log))
-    });
     let (this, asking) = (server.clone(), net.clone());
     net.handle(move |caller: Caller, call: ShowSignedHead| {
         this.clone().check_head(asking.clone(), caller, call)

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, future::pending, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use futures::future::join;
-use kestrel_net::threads;
+use kestrel_net::Beat;
 use kestrel_node::{Health, Node};
 use kestrel_protocol::{Fork, deadline::Deadlines};
 use kestrel_raft::Replica;
@@ -30,6 +30,10 @@ const IDLE_TICK_MS: u64 = 75;
 /// The pause between ticks while a mass expiry or a large block is being worked off.
 const TICK_CHECK: Duration = Duration::from_millis(20);
 const BANK_THREADS: usize = 2;
+/// From this many writes a second at one replica, its banks' sockets are read on this beat. One client that
+/// waits for each answer never gets that far.
+const BANK_BEAT_FROM_PER_S: u32 = 400;
+const BANK_BEAT: Duration = Duration::from_millis(4);
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Runs a replica of Harrowgate until it has to stop.
@@ -55,9 +59,10 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     undone::spawn(&node, &replica, genesis_config.clone(), reads.as_ref())?;
     {
         // On threads of their own, banks' requests are never in a queue with builders' calls.
-        let banks = threads::pool("banks", BANK_THREADS)?;
+        let (banks, beat) = Beat::pool("banks", BANK_THREADS, BANK_BEAT, BANK_BEAT_FROM_PER_S)?;
         let _inside = banks.enter();
-        node.serve_public(api::router(&node, &replica, &genesis_config, reader, keys.clone()))?;
+        let site = api::router(&node, &replica, &genesis_config, reader, keys.clone(), beat);
+        node.serve_public(site)?;
     }
     let retain = async {
         if let Some((archive, window)) = uploads.filter(|_| !node.is_drill()) {

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indexmap::IndexMap;
 use kestrel_admission::{Budget, Permit, Request};
 use kestrel_archive::{Archive, Error};
-use kestrel_net::blocking;
+use kestrel_net::{Beat, blocking};
 use kestrel_protocol::Position;
 use kestrel_raft::{Bytes, ReadTables, Replica, Rows, Table, View};
 use kestrel_retention::{Index, SEGMENTS, Segment, holding};
@@ -38,6 +38,8 @@ pub struct Turns {
     pub archive: Budget,
     /// A call that needs the archive counts against this, and no longer against its method's budget.
     pub waiting: Budget,
+    /// It is paused for reads of the disk, or each turn would last a beat.
+    pub beat: Beat,
 }
 
 pub struct Reader {
@@ -123,6 +125,7 @@ where
     let mut state = (read, BTreeMap::new(), None::<Permit>);
     let mut _waiting = None;
     loop {
+        let pause = turns.map(|(turns, _)| turns.beat.pause());
         let turn = match turns {
             Some((turns, request)) => Some(turns.disk.take_patiently(request, 1).await),
             None => None,
@@ -133,6 +136,7 @@ where
             (state, outcome)
         })
         .await;
+        drop(pause);
         if lacking.is_empty() {
             return Ok(answer);
         }
@@ -244,6 +248,7 @@ mod tests {
             disk: Budget::new(two),
             archive: Budget::new(two),
             waiting: Budget::new(Shape { capacity: 1_000, client_share: 1_000, ..two }),
+            beat: Beat::default(),
         }
     }
 

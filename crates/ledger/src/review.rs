@@ -61,7 +61,7 @@ pub fn serve(
 async fn reopen(
     replica: Replica<Ledger>,
     (keys, net): (Arc<ServiceKeys>, Net),
-    EndReview { review: reviewed, is_devnet, newest_keys }: EndReview,
+    EndReview { review: reviewed, is_devnet, newest_keys, lost_fee_account }: EndReview,
     search: Option<Shortfall>,
 ) -> Result<(), CallError> {
     replica.barrier().await?;
@@ -105,6 +105,12 @@ async fn reopen(
     {
         return Err(CallError::Invalid(problem));
     }
+    if let Some(account) = lost_fee_account {
+        return Err(CallError::Invalid(format!(
+            "the lost history had changed the account for fees to {account:#x}, and the recovery \
+             has brought the old one back; run `kestrel operator rotate-key fees`"
+        )));
+    }
     Ok(replica.submit(Command::ReopenAfter(reviewed).into()).await.map(drop)?)
 }
 
@@ -115,9 +121,19 @@ fn problem_of_keys(
     tables: &dyn ReadTables,
 ) -> Option<String> {
     let renewed = ledger.renewed_keys(tables);
+    let is_in_doubt = |name: &String| !renewed.contains(&KeyOf::participant(name));
+    let is_silent = |name: &&String| !newest_keys.iter().any(|(shown, _)| shown == *name);
+    let mut silent = ledger.confirmers().keys().filter(is_silent).filter(|it| is_in_doubt(it));
+    if let Some(name) = silent.next() {
+        return Some(format!(
+            "the recovery may have revived a replaced key of each participant that has no verifier \
+             running: {}, such as {name}. No block can commit without it either. Start a verifier, \
+             or have both officers run `kestrel operator set-confirmer` or `remove-confirmer`",
+            1 + silent.count()
+        ));
+    }
     let (name, key) = newest_keys.iter().find(|(name, key)| {
-        ledger.confirmers().get(name).is_some_and(|named| named != key)
-            && !renewed.contains(&KeyOf::participant(name))
+        ledger.confirmers().get(name).is_some_and(|named| named != key) && is_in_doubt(name)
     })?;
     let key = B256::from(*key);
     Some(format!(

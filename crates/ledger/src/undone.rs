@@ -5,11 +5,13 @@
 //! | --- | --- |
 //! | `search` | one search: gathers the records, lists their hashes, and says what is missing |
 //! | `survivors` | what the followers still have |
+//! | `lost_log` | the same for what had expired, after a recovery of the log alone |
 //! | `chain` | which blocks and histories the ledger under review has |
 //!
 //! Only the list is replicated. A new leader searches again, and so judges the gaps for itself.
 
 mod chain;
+mod lost_log;
 mod search;
 mod survivors;
 
@@ -63,7 +65,8 @@ pub fn spawn(
     config: Arc<GenesisConfig>,
     archive: Option<&Archive>,
 ) -> anyhow::Result<()> {
-    let sources = Sources::new(node, replica, config, archive)?;
+    let sources = Arc::new(Sources::new(node, replica, config, archive)?);
+    lost_log::spawn(node, replica, sources.clone());
     let (wanted, found) = Default::default();
     let searches = Arc::new(Searches { replica: replica.clone(), wanted, found });
     let asked = searches.clone();

@@ -1,5 +1,7 @@
 //! What a role hands to the replication layer.
 
+use std::time::Duration;
+
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{ReadTables, Table, Tables};
@@ -41,6 +43,9 @@ pub trait Machine: Sized + Send + Sync + 'static {
     /// Those whose rows are never replaced or deleted, and are read only by key. The old ones may move
     /// to [runs](crate::runs). A replica's view of one may show later rows.
     const COLD: &'static [Table] = &[];
+
+    /// How far apart entries are while [routine](Machine::is_routine) commands come in crowds.
+    const CROWDED_SPACING: Duration = Duration::from_millis(9);
 
     /// Rebuilds the machine from a checkpoint, at start and after a snapshot arrives. The tables
     /// are empty if nothing was ever applied.

@@ -12,7 +12,7 @@ use tokio::{
     time::sleep,
 };
 
-pub use self::pace::{Pace, Paced};
+pub use self::pace::{Pace, Paced, Plan};
 
 /// The wait for an extra slot, while this many are taken. A round trip between distant sites keeps about
 /// twenty in use. More show that replies are being lost, so the rest must last until calls give up.
@@ -50,7 +50,7 @@ struct Caller<Reply> {
 impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
     /// `run` gives one reply for each request, in order. Batches start in the order of arrival and
     /// are answered in that order.
-    pub fn spawn<Run, Running>(shape: impl Into<Paced>, run: Run) -> Self
+    pub fn spawn<Run, Running>(shape: impl Into<Plan>, run: Run) -> Self
     where
         Run: Fn(Vec<Request>) -> Running + Send + 'static,
         Running: Future<Output = Vec<Reply>> + Send + 'static,
@@ -72,7 +72,7 @@ impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
     /// occupied, up to `extra_slots` more batches still leave, each after a wait. Each batch
     /// is answered as soon as it can be.
     pub fn spawn_overtaking<Run, Running>(
-        shape: impl Into<Paced>,
+        shape: impl Into<Plan>,
         extra_slots: usize,
         run: Run,
     ) -> Self
@@ -105,7 +105,7 @@ impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
 
     /// As [`Batcher::spawn`], for work that computes or blocks. Each slot is a thread.
     pub fn spawn_blocking(
-        shape: impl Into<Paced>,
+        shape: impl Into<Plan>,
         run: impl Fn(Vec<Request>) -> Vec<Reply> + Send + Sync + 'static,
     ) -> Self {
         let run = Arc::new(run);
@@ -141,12 +141,13 @@ struct Waiting<Request, Reply> {
     queue: mpsc::Receiver<(Request, Caller<Reply>)>,
     most: usize,
     pace: Pace,
+    goes_last: bool,
 }
 
 impl<Request, Reply> Waiting<Request, Reply> {
-    fn open(Paced(shape, gap): Paced) -> (Batcher<Request, Reply>, Self, usize) {
+    fn open(Plan { shape, gap, goes_last }: Plan) -> (Batcher<Request, Reply>, Self, usize) {
         let (sender, queue) = mpsc::channel(shape.queue);
-        let waiting = Self { queue, most: shape.batch, pace: Pace::new(gap) };
+        let waiting = Self { queue, most: shape.batch, pace: Pace::new(gap), goes_last };
         (Batcher { queue: sender }, waiting, shape.slots)
     }
 
@@ -159,6 +160,11 @@ impl<Request, Reply> Waiting<Request, Reply> {
         while batch.is_empty() {
             if self.queue.recv_many(&mut batch, self.most).await == 0 {
                 return None;
+            }
+            if self.goes_last && batch.len() < self.most {
+                tokio::task::yield_now().await;
+                let later = std::iter::from_fn(|| self.queue.try_recv().ok());
+                batch.extend(later.take(self.most - batch.len()));
             }
             batch.retain(|(_, caller)| !caller.reply.is_closed());
         }

@@ -21,6 +21,7 @@
 use kestrel_virtual_time as _;
 
 pub mod batcher;
+mod beat;
 mod blocking;
 pub mod checked;
 mod clock;
@@ -56,6 +57,7 @@ pub mod tls;
 pub mod topology;
 mod versions;
 
+pub use beat::{Beat, Pause};
 pub use blocking::blocking;
 pub use clock::{boot_id, kernels_boot_id, unix_ms};
 pub use codec::{Encoded, MAX_MESSAGE_BYTES};

@@ -54,7 +54,7 @@ pub fn yielding() -> impl Fn() + Send + Sync + 'static {
     move || _ = own.map(|own| setpriority_process(None, own + NICENESS))
 }
 
-fn start(runtime: &mut Builder, name: &str) -> io::Result<Handle> {
+pub(crate) fn start(runtime: &mut Builder, name: &str) -> io::Result<Handle> {
     let runtime = runtime.enable_all().build()?;
     let handle = runtime.handle().clone();
     let (stop, stopped) = oneshot::channel::<()>();

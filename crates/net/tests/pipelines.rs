@@ -18,6 +18,9 @@ use tempfile::TempDir;
 const REPLICAS: [&str; 3] = ["log-0", "log-1", "log-2"];
 /// No test waits for this.
 const LIMIT: Duration = Duration::from_secs(3_600);
+/// A call with this number holds its stream up for that long.
+const HELD_UP: u32 = u32::MAX;
+const STALL: Duration = Duration::from_secs(3);
 
 /// The reply says who took it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -44,9 +47,14 @@ impl Rig {
             let node = cluster.open(name, Secrets::default(), Some(injector.clone())).await;
             node.net.handle_duplex(move |_: Caller, calls: Replies<Numbered>| {
                 let taken = taken.clone();
-                std::future::ready(Ok(calls.map_ok(move |Numbered(number)| {
+                std::future::ready(Ok(calls.and_then(move |Numbered(number)| {
                     taken.lock().push(number);
-                    name.to_owned()
+                    async move {
+                        if number == HELD_UP {
+                            tokio::time::sleep(STALL).await;
+                        }
+                        Ok(name.to_owned())
+                    }
                 })))
             });
             logs.push((node, injector));
@@ -95,4 +103,16 @@ async fn another_replica_takes_the_calls_while_the_leader_is_out_of_reach() {
     let rig = Rig::start().await;
     let _cut = rig.logs[1].1.inject(Fault::cut(["rpc"]));
     rig.until_taken_by(|name| name != "log-1").await;
+}
+
+/// A lead builder that was frozen stands by afterwards, so no later reply corrects what it has learnt.
+#[tokio::test]
+async fn one_stall_does_not_make_the_next_failover_as_long() {
+    let rig = Rig::start().await;
+    let calls = [HELD_UP].into_iter().chain(1..20).map(|it| rig.pipeline.call(Numbered(it)));
+    assert!(join_all(calls).await.iter().all(Result::is_ok));
+    let _cut = rig.logs[1].1.inject(Fault::cut(["rpc"]));
+    rig.elect("log-2");
+    let failover = tokio::time::timeout(STALL, rig.until_taken_by(|name| name == "log-2"));
+    failover.await.expect("it waited for the old leader");
 }

@@ -17,6 +17,8 @@ pub const DEFAULT_PATH: &str = ".kestrel/cluster.json";
 pub struct Cluster {
     pub version: u32,
     pub chain_id: u64,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub private: bool,
     pub gateway: Address,
     /// The ERC-20 in which the development wallets hold a balance, if there are any.
     pub token: Option<Address>,

@@ -47,10 +47,13 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "is_off")]
     pub past_state: Option<bool>,
     /// An rpc node's: true lists each wallet's transactions and transfers. It is off by default because
-    /// the index never shrinks, and a new node derives the whole chain for it. Turn it on for a back
-    /// office's nodes: see `journal/wallet-index.md`.
+    /// the node then runs each block a second time, and writes rows for each payment. Turn it on for
+    /// the nodes that payees and back offices use: see `journal/wallet-index.md`.
     #[serde(default, skip_serializing_if = "is_off")]
     pub wallet_index: Option<bool>,
+    /// How long that index keeps a row. By default it never shrinks, and a new node derives the whole
+    /// chain for it.
+    pub wallet_index_retain: Option<kestrel_archive::Retention>,
     /// For all log and rpc nodes alike: true cuts a block only every 2 s while no transaction is open.
     /// It saves the CPU that empty blocks of a few milliseconds take. It is off by default because
     /// ordinary blocks cost little, and programs may count on one in each interval. `devnet --quick`
@@ -119,6 +122,9 @@ impl Config {
         }
         if self.past_state.or(self.wallet_index).is_some() && self.role != Role::Rpc {
             return Err("past_state, wallet_index: only rpc nodes have these keys");
+        }
+        if self.wallet_index_retain.is_some() && self.role != Role::Rpc {
+            return Err("wallet_index_retain: only rpc nodes have this key");
         }
         if self.rests_when_idle.is_some() && !matches!(self.role, Role::Log | Role::Rpc) {
             return Err("rests_when_idle: only log and rpc nodes have this key");

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     path::Path,
-    sync::Arc,
+    sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
@@ -62,12 +62,16 @@ pub struct Status {
     pub details: serde_json::Map<String, serde_json::Value>,
 }
 
+/// Works out some of a status's details.
+pub type Probe = dyn Fn() -> Vec<(&'static str, serde_json::Value)> + Send + Sync;
+
 /// A role's handle on its node's status. A node starts not ready.
 #[derive(Clone, Debug)]
 pub struct Health {
     status: Arc<Mutex<Status>>,
     /// Each [age](Health::set_age), and when it was set.
     ages: Arc<Mutex<BTreeMap<&'static str, (Duration, Instant)>>>,
+    probes: Arc<Mutex<Vec<Weak<Probe>>>>,
     awaited: Arc<Mutex<Awaited>>,
     noticed: Arc<Mutex<Noticed>>,
     heartbeats: Arc<Heartbeats>,
@@ -95,6 +99,7 @@ impl Health {
         let health = Self {
             status,
             ages: Arc::default(),
+            probes: Arc::default(),
             awaited: Arc::default(),
             noticed: Arc::default(),
             heartbeats: Arc::default(),
@@ -245,6 +250,7 @@ impl Health {
     /// | `identity` | log, ledger | its group and generation, once it has them |
     /// | `data` | log, ledger | `empty` or `restored`, until it has an identity |
     /// | `activeVersion`, `versionInForce` | ledger | the active protocol version, and that of the next block to commit; a log shows the first after an activation |
+    /// | `expiryGaps` | ledger | why the list of what had expired may be incomplete, after a recovery of the log |
     /// | `barredBuilders` | ledger | the names of the builders that may not extend the hold list |
     /// | `deadlinesNote` | ledger | the time to settle, how near a miss is, and how many there were |
     /// | `holdTimeNote` | ledger | that lapses have raised the hold time |
@@ -288,6 +294,12 @@ impl Health {
         };
     }
 
+    /// Has `probe` run for each status, until it is dropped. It is for details on which a command decides
+    /// something, and which therefore must be no older than `ready`.
+    pub fn probe_with(&self, probe: &Arc<Probe>) {
+        self.probes.lock().push(Arc::downgrade(probe));
+    }
+
     /// The protocol version that this replica's group has activated, or 0.
     pub(crate) fn active_version(&self) -> u32 {
         let status = self.status.lock();
@@ -319,6 +331,9 @@ impl Health {
             let age_ms = (*age + set_at.elapsed()).as_millis() as u64;
             status.details.insert((*key).to_owned(), age_ms.into());
         }
+        let probes = Vec::from_iter(self.probes.lock().iter().filter_map(Weak::upgrade));
+        let probed = probes.iter().flat_map(|probe| probe());
+        status.details.extend(probed.map(|(key, value)| (key.into(), value)));
         status.details.extend(self.drain.waiting_for().map(|it| ("draining".into(), it.into())));
         status
             .details

@@ -32,6 +32,7 @@ pub mod activation;
 mod alarm;
 pub mod archive;
 mod behind;
+pub mod cause;
 pub mod certificates;
 pub mod cluster;
 pub mod config;
@@ -59,7 +60,7 @@ pub mod testing;
 
 pub use alarm::Alarm;
 pub use config::{Participant, Secrets};
-pub use health::{Health, Slowness, Status};
+pub use health::{Health, Probe, Slowness, Status};
 pub use node::Node;
 pub use pulse::{Ping, Pong};
 

@@ -6,11 +6,12 @@ use std::{
 };
 
 use alloy_primitives::keccak256;
+use axum::http::HeaderName;
 use kestrel_admission::{Clients, Settings};
 use kestrel_archive::Archive;
 use kestrel_faults::Injector;
 use kestrel_net::{Net, SetupError, files, listen, threads, tls, topology};
-use kestrel_protocol::{Genesis, Role, terms::Timing};
+use kestrel_protocol::{Genesis, Role, terms::Timing, undone::FenceExpiries};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio_rustls::TlsAcceptor;
@@ -24,9 +25,9 @@ use crate::{
 };
 
 /// On every response of a public port, so that any client can tell that the chain was restored.
-const GENERATION_HEADER: &str = "kestrel-generation";
+const GENERATION_HEADER: HeaderName = HeaderName::from_static("kestrel-generation");
 /// The same for wallets, for a forced recovery too.
-const RECOVERY_HEADER: &str = "kestrel-recovery";
+const RECOVERY_HEADER: HeaderName = HeaderName::from_static("kestrel-recovery");
 /// Each port takes at most this share of the file descriptors. The rest are for files and peers.
 const PUBLIC_DESCRIPTOR_SHARE: f64 = 1.0 / 2.0;
 const FRONT_DESCRIPTOR_SHARE: f64 = 7.0 / 8.0;
@@ -58,6 +59,8 @@ pub struct Node {
     pub cores: usize,
     pub keeps_past_state: bool,
     pub keeps_wallet_index: bool,
+    /// `None` keeps it for ever.
+    pub wallet_index_retain: Option<std::time::Duration>,
     pub rests_when_idle: bool,
     pub archive: Option<kestrel_archive::Settings>,
     /// Where its config was read from, if from a file. That may have been edited since.
@@ -71,6 +74,8 @@ pub struct Node {
     pub limits: Settings,
     /// What each client has lately used, at the public port or through a front.
     pub clients: Clients,
+    /// The latest that an rpc node has been sent. It may come before the role has started.
+    pub expiry_fence: Arc<Mutex<Option<FenceExpiries>>>,
     public: Arc<Mutex<Option<PublicListener>>>,
     drain: drain::Settings,
     pub(crate) opened_archive: Arc<OnceLock<Result<Archive, kestrel_archive::Error>>>,
@@ -187,8 +192,10 @@ impl Node {
             keeps_past_state: config.past_state.unwrap_or(false),
             rests_when_idle: config.rests_when_idle.unwrap_or(false),
             keeps_wallet_index: config.wallet_index.unwrap_or(false),
+            wallet_index_retain: config.wallet_index_retain.map(|it| it.0),
             archive: config.archive.clone(),
             config_file: None,
+            expiry_fence: Arc::default(),
             opened_archive: Arc::default(),
             net,
             health,
@@ -206,11 +213,13 @@ impl Node {
     pub fn serve_public(&self, site: kestrel_admission::Site) -> Result<(), SetupError> {
         let public = self.public.lock().take().ok_or(SetupError::NoPublicListener)?;
         let (data, role) = (self.data.clone(), self.role);
-        let site = site.map_router(|router| router.merge(ops::probes(&self.health)));
+        // Metrics count everybody's payments.
+        let probes = if self.genesis.is_private() { ops::readiness } else { ops::probes };
+        let site = site.map_router(|router| router.merge(probes(&self.health)));
         let site = site.among(self.clients.clone()).stamped(move |headers| {
-            headers.insert(GENERATION_HEADER, data.generation().into());
+            headers.push((GENERATION_HEADER, data.generation().into()));
             if role.serves_wallets() {
-                headers.insert(RECOVERY_HEADER, data.recovery().into());
+                headers.push((RECOVERY_HEADER, data.recovery().into()));
             }
         });
         let injector = self.net.injector().cloned();

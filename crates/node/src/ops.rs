@@ -38,14 +38,15 @@ static METRICS: LazyLock<PrometheusHandle> = LazyLock::new(|| {
     handle
 });
 
+pub(crate) fn readiness(health: &Health) -> Router {
+    // HAProxy checks with OPTIONS, unless it is told otherwise.
+    Router::new().route("/ready", get(ready).options(ready).with_state(health.clone()))
+}
+
 /// `/ready` and `/metrics`.
 pub(crate) fn probes(health: &Health) -> Router {
     LazyLock::force(&METRICS);
-    Router::new()
-        // HAProxy checks with OPTIONS, unless it is told otherwise.
-        .route("/ready", get(ready).options(ready))
-        .route("/metrics", get(render))
-        .with_state(health.clone())
+    readiness(health).route("/metrics", get(render).with_state(health.clone()))
 }
 
 /// The probes and `/status`.

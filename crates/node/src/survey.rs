@@ -16,7 +16,7 @@ use crate::{Alarm, Slowness, Status};
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// How many nodes are asked at once.
 pub const FAN_OUT: usize = 256;
-/// Ends what is [missing] when disks are why a group has no quorum.
+/// Ends what is missing when disks are why a group has no quorum.
 pub const RECOVERY_ADVICE: &str = "; see `kestrel replica recover`";
 
 #[derive(Serialize)]
@@ -130,7 +130,7 @@ pub fn refusals(nodes: &[NodeReport]) -> Vec<String> {
                 .insert((peer, "false"), format!("{} says that {peer} {}", node.name, text(what)));
         }
         for (peer, role) in named("outOfReach") {
-            if nodes.iter().any(|other| other.name == *peer && other.leads()) {
+            if *peer != node.name && nodes.iter().any(|it| it.name == *peer && it.leads()) {
                 let (name, role) = (&node.name, text(role));
                 let why = format!("{name} cannot reach {peer}, the {role}'s leader");
                 by_peer.entry((peer, "out of reach")).or_insert(why);
@@ -215,7 +215,7 @@ pub fn is_barred(builder: &NodeReport, nodes: &[NodeReport]) -> bool {
 }
 
 /// What the chain cannot move without, and does not have. This is known before any wallet waits.
-pub fn missing(nodes: &[NodeReport], confirmers: &[String]) -> Vec<String> {
+pub(crate) fn missing(nodes: &[NodeReport], confirmers: &[String]) -> Vec<String> {
     let of = |role| nodes.iter().filter(move |node| node.role == role);
     let mut missing = Vec::new();
     for (role, group) in [(Role::Ledger, "Harrowgate"), (Role::Log, "the log")] {
@@ -241,6 +241,14 @@ pub fn missing(nodes: &[NodeReport], confirmers: &[String]) -> Vec<String> {
         let review = "the operator to review the restored cash, banks, days, tokens and freezes, and then to run \
                       `kestrel operator reopen`";
         missing.push(review.into());
+    }
+    if let Some(gaps) =
+        of(Role::Ledger).filter(|it| it.leads()).find_map(|it| it.detail("expiryGaps"))
+    {
+        missing.push(format!(
+            "the record of what had expired before the log was recovered ({gaps}), or else `kestrel \
+             operator reopen --accept-lost-refusals`"
+        ));
     }
     for role in [Role::Builder, Role::Prover] {
         if !of(role).any(NodeReport::works) {

@@ -55,6 +55,7 @@ impl TestCluster {
                 reference: None,
                 past_state: None,
                 wallet_index: None,
+                wallet_index_retain: None,
                 rests_when_idle: None,
                 public: role.is_public().then(|| PublicConfig {
                     listen: next(),

@@ -16,6 +16,8 @@
 //! it is next opened, and the node derives its blocks again from the log.
 
 mod coverage;
+mod listing;
+mod references;
 mod state;
 mod tables;
 mod view;
@@ -25,8 +27,10 @@ use std::sync::Arc;
 
 use kestrel_chain::{Block, Diverges, Footprint, footprint};
 
+pub use listing::{Cursor, Listing, Page};
+pub use references::Purpose;
 pub use state::{Moment, PastState};
-pub use wallets::{Cursor, Ending, Listing, Page, Paid, Sent, WalletIndex};
+pub use wallets::{Ending, Paid, Sent, Swept, WalletIndex};
 
 /// A finalized block, ready to be stored.
 pub struct Recording {
@@ -53,8 +57,12 @@ pub enum PastError {
     /// It lacks a block that the read needs.
     #[error("a block has not been recorded")]
     Lacking,
-    #[error("it is not from this listing, or a restore or a forced recovery has undone its entry")]
+    #[error(
+        "it is not from this listing, or a restore or a forced recovery has undone what it follows"
+    )]
     Cursor,
+    #[error("its index of wallets no longer has the blocks before {0}")]
+    Expired(u64),
     #[error("what was recorded of block {0} is from another chain")]
     Undone(u64),
     #[error(transparent)]

@@ -22,10 +22,11 @@ use serde::{Deserialize, Serialize};
 use crate::{
     PastError, Recording, Result,
     coverage::Coverage,
-    tables::{Rows, Tables, decode, encode, key},
+    tables::{Rows, SWEPT_ROWS, Tables, decode, encode, key},
     view::PastView,
 };
 
+const FORMAT: &[u8] = b"1\n";
 const TABLES: [Table; 2] = [Table::plain("replaced"), Table::plain("blocks")];
 pub(crate) const REPLACED: usize = 0;
 const BLOCKS: usize = 1;
@@ -34,8 +35,6 @@ const HASH: u8 = b'h';
 const RULES: u8 = b'r';
 /// How far back `BLOCKHASH` reaches.
 pub(crate) const ANCESTORS: u64 = 256;
-/// The rows that one step of a sweep reads.
-const SWEPT_ROWS: usize = 32_768;
 
 /// A point in a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -143,7 +142,7 @@ pub struct PastState(Tables);
 
 impl PastState {
     pub fn open(folder: &Path) -> Result<Self> {
-        Tables::open(folder, &TABLES).map(Self)
+        Tables::open(folder, &TABLES, FORMAT).map(Self)
     }
 
     /// False once it has been found wrong. It must then be opened again.

@@ -14,8 +14,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::{PastError, Result};
 
 const CACHE_BYTES: u64 = 32 << 20;
-/// What a store's seal holds. A store in any other format is made again.
-const FORMAT: &[u8] = b"1\n";
+/// The rows that one step of a sweep reads.
+pub const SWEPT_ROWS: usize = 32_768;
 
 pub struct Tables {
     store: Store,
@@ -24,10 +24,11 @@ pub struct Tables {
 }
 
 impl Tables {
-    pub fn open(folder: &Path, tables: &[Table]) -> Result<Self> {
+    /// A store whose seal holds another `format` is made again.
+    pub fn open(folder: &Path, tables: &[Table], format: &[u8]) -> Result<Self> {
         let seal = folder.with_extension("format");
-        let format = unless_absent(fs::read(&seal))?;
-        if format.is_some_and(|format| format == FORMAT) && folder.exists() {
+        let found = unless_absent(fs::read(&seal))?;
+        if found.is_some_and(|found| found == format) && folder.exists() {
             match Store::open(folder, tables, CACHE_BYTES).map_err(PastError::from) {
                 Err(error) if error.is_damage() => {
                     tracing::warn!(folder = %folder.display(), %error, "it will be made again");
@@ -39,7 +40,7 @@ impl Tables {
         kestrel_disk::sync_folder(folder.parent().unwrap_or(folder))?;
         unless_absent(fs::remove_dir_all(folder))?;
         let store = Store::create(folder, tables, CACHE_BYTES)?;
-        files::replace(&seal, FORMAT, Access::Everyone)?;
+        files::replace(&seal, format, Access::Everyone)?;
         Ok(Self { store, seal })
     }
 

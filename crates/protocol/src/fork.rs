@@ -121,6 +121,8 @@ pub enum Fork {
     ReviewOpensNoBlock,
     /// A devnet that chose another [`LegPolicy`](crate::LegPolicy) holds its legs like any other chain.
     EveryChainHolds,
+    /// No leader of the log appends a batch without checking its signatures, and rpc nodes rely on that.
+    LogChecksSignatures,
     /// After a restore, each bank is frozen until it has rejoined, and an officer's token is in doubt
     /// until it has. A review also carries over banks' edits, removals of confirmers, changes of keys and
     /// builders' bars.
@@ -135,6 +137,9 @@ pub enum Fork {
     /// A chain can have [deadlines](crate::deadline), and a transaction can sign a time by which the
     /// log must accept it.
     Deadlines,
+    /// A transaction that had [reverted](crate::undone::as_reverted) in an undone block may run again, but
+    /// is refused if it would succeed.
+    RevertsAreKept,
     /// A manifest has a digest of when the log accepted each transaction that the block ends, so that
     /// an rpc node's history can keep those times.
     AcceptanceIsKept,
@@ -192,9 +197,9 @@ impl Fork {
             Self::LossesAreTold => 6,
             Self::Notices => 6,
             Self::ReviewOpensNoBlock => 6,
-            Self::EveryChainHolds => 6,
+            Self::EveryChainHolds | Self::LogChecksSignatures => 6,
             Self::Rejoining | Self::OwnKeys => 6,
-            Self::Deadlines | Self::AcceptanceIsKept => 6,
+            Self::Deadlines | Self::RevertsAreKept | Self::AcceptanceIsKept => 6,
             Self::ColdTables => 6,
         }
     }

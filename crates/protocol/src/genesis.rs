@@ -63,6 +63,15 @@ pub struct Genesis {
 }
 
 impl Genesis {
+    /// Where a private chain has its contract of rights.
+    pub const ACCESS: Address =
+        alloy_primitives::address!("0xacce550000000000000000000000000000007447");
+
+    /// Whether each caller sees only its own business. Block 0's hash covers the answer.
+    pub fn is_private(&self) -> bool {
+        self.accounts.get(&Self::ACCESS).is_some_and(|account| !account.code.is_empty())
+    }
+
     /// The cash in circulation at block 0, which is the backing account's opening balance.
     pub fn circulation(&self) -> U256 {
         let listed = self.accounts.values().map(|account| account.balance);

@@ -105,6 +105,8 @@ pub struct EndReview {
     pub is_devnet: bool,
     /// The newest key that each running verifier has, with its participant.
     pub newest_keys: Vec<(String, PublicKey)>,
+    /// From that search's [findings](crate::undone::Findings).
+    pub lost_fee_account: Option<alloy_primitives::Address>,
 }
 call!(EndReview => (), "/ledger/EndReview", &[Role::Operator]);
 

@@ -118,7 +118,7 @@ impl Reason {
                 "It could not be final within the chain's time limit, or came after its own acceptBefore; sign again."
             }
             Self::RefusedBefore => {
-                "It was refused in a block that a restore or a recovery has undone, and stays refused."
+                "It was refused or reverted in a block that a restore or a recovery has undone, and so may not succeed."
             }
             Self::WalletBlocked => {
                 "The operator has blocked a wallet that sends this, authorizes it, or would pay or be paid by it."

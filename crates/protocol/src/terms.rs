@@ -1,6 +1,6 @@
 //! What Harrowgate tells the roles that cannot read the parameters from a block of their own.
 
-use alloy_primitives::B256;
+use alloy_primitives::{Address, B256};
 use serde::{Deserialize, Serialize};
 
 use crate::{PublicKey, Role, SecretKey, Signature, attest, call};
@@ -41,6 +41,9 @@ pub struct Terms {
     pub min_gas_price: u64,
     /// The public key that signs Harrowgate's updates.
     pub ledger_key: B256,
+    /// A review asks the followers for it, since the archive may lack a change.
+    #[serde(default)]
+    pub fee_account: Option<Address>,
 }
 
 /// A ledger key's signature on its successor. A ledger that has lost rotations with its disks can

@@ -6,10 +6,19 @@
 
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
-use alloy_primitives::Bytes;
+use alloy_primitives::{Address, Bytes};
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockHash, Position, Role, TxHash, call, ledger::Recovery};
+use crate::{
+    BlockHash, Position, Role, TxHash, call,
+    ledger::{Recovery, ShowSignedHead},
+};
+
+/// How a record and the list name a transaction that reverted. Its wallet may have paid by another too,
+/// but it spent its nonce, so refusing it outright would strand the sender's later ones.
+pub fn as_reverted(hash: TxHash) -> TxHash {
+    !hash
+}
 
 /// It has no effect unless Harrowgate is closed for the review of `after`. As a call, only rpc nodes
 /// of release 0.5.0 send it, so that use ends with the release after 0.6.0.
@@ -30,6 +39,16 @@ pub struct BlockLink {
     /// The first log position that the block does not cover.
     pub end: Position,
 }
+
+/// Has an rpc node call nothing more expired on the word of earlier histories than these. A node that lags
+/// may still have such heartbeats to work through, and what it recorded of them would come too late.
+/// So Harrowgate makes this call before it reads the journal or the archive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FenceExpiries {
+    pub history: Recovery,
+    pub log_forced_s: u64,
+}
+call!(FenceExpiries => (), "/rpc/FenceExpiries", &[Role::Ledger]);
 
 /// Reads the first file of an rpc node's journal of refusals whose ID is at least this one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -64,11 +83,16 @@ pub struct StoredRefusals {
 pub struct GetLastHeads;
 call!(GetLastHeads => Vec<LastHead>, "/follower/GetLastHeads", &[Role::Ledger]);
 
-/// Reads the highest [mark](crate::deadline) that an rpc node heard in any history that it has left, or
-/// is in. It may have called everything before that expired.
+/// Reads the last update that a follower kept of each of Harrowgate's latest histories, the newest
+/// first. It shows what was final there, and what [had expired](crate::deadline).
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetLastMark;
-call!(GetLastMark => u64, "/follower/GetLastMark", &[Role::Ledger]);
+pub struct GetSignedHeads;
+call!(GetSignedHeads => Vec<ShowSignedHead>, "/follower/GetSignedHeads", &[Role::Ledger]);
+
+impl GetSignedHeads {
+    /// A follower keeps no more than this.
+    pub const MOST: usize = 16;
+}
 
 /// Followers store it, so it is frozen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,7 +121,39 @@ pub struct Findings {
     pub gaps: Vec<Gap>,
     /// The number and the timestamp of the newest block that has a record, or else of the head.
     pub last: (u64, u64),
+    /// A lost history had changed the account for fees to this, and nobody has set one since.
+    pub lost_fee_account: Option<Address>,
 }
+
+/// A history of the log that may lack transactions which were called expired, and Harrowgate's own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostLog {
+    pub forced_s: u64,
+    pub after: Recovery,
+}
+
+/// On a chain with deadlines, no block opens after a recovery of the log until Harrowgate has listed
+/// what had expired. This asks how far it is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetExpirySearch;
+call!(GetExpirySearch => ExpirySearch, "/ledger/GetExpirySearch", &[Role::Operator]);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ExpirySearch {
+    Needless,
+    AwaitsLog,
+    Running,
+    /// It is repeated until the gaps close or are accepted.
+    Stopped {
+        log: LostLog,
+        gaps: Vec<Gap>,
+    },
+}
+
+/// Lets blocks open on this history of the log, after one more search, whatever gaps that has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AcceptExpiryGaps(pub LostLog);
+call!(AcceptExpiryGaps => (), "/ledger/AcceptExpiryGaps", &[Role::Operator]);
 
 /// Why the list may lack a refusal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -115,4 +171,6 @@ pub enum Gap {
     Overflow,
     #[error("no answer from {}, whose disk may have the only record of the last blocks", .nodes.join(", "))]
     Silent { nodes: Vec<String> },
+    #[error("the journal of {} began after the last block, so the only record of what had expired may be gone", .nodes.join(", "))]
+    Emptied { nodes: Vec<String> },
 }

@@ -30,7 +30,6 @@ use crate::{
     clock::Clock,
     evidence::Write,
     forced,
-    order::DiskState,
     quorum::QuorumTracker,
     store::{
         disk::{Checkpoint, Disk},
@@ -38,14 +37,14 @@ use crate::{
         log::Log,
         view::{InEntry, LiveTables},
     },
-    types::{Entry, LogId, MemberId, Replies, StoredMembership, Types, command_bytes},
+    types::{Entry, LogId, Replies, StoredMembership, Types, command_bytes},
 };
 
 /// Drawn for each checkpoint, so that replicas do not all sync theirs at once.
 const CHECKPOINT_INTERVAL_MS: Range<u64> = 200..300;
-/// A checkpoint costs a thread and several syncs whatever its size. So with less than this to write,
-/// it waits for this many intervals.
-const LITTLE_BYTES: usize = 1 << 20;
+/// A checkpoint costs a thread and several syncs whatever its size, and rewrites each busy bank's newest
+/// updates. So with less than this to write, it waits for this many intervals.
+const LITTLE_BYTES: usize = 32 << 20;
 const INTERVALS_FOR_LITTLE: u32 = 4;
 /// With this much unwritten, applying waits for the disk.
 const MAX_OPEN_BYTES: usize = 128 << 20;
@@ -108,13 +107,9 @@ impl Writer {
     }
 
     fn is_due<M: Machine>(&self, state: &State<M>) -> bool {
-        let intervals = match state.machine.would_checkpoint_slowly() {
-            true => 2,
-            false if state.tables.open_bytes() < LITTLE_BYTES && !self.is_awaited => {
-                INTERVALS_FOR_LITTLE
-            }
-            false => 1,
-        };
+        let is_little = state.tables.open_bytes() < LITTLE_BYTES && !self.is_awaited;
+        let intervals = if is_little { INTERVALS_FOR_LITTLE } else { 1 };
+        let intervals = intervals + u32::from(state.machine.would_checkpoint_slowly());
         self.thread.as_ref().is_none_or(JoinHandle::is_finished)
             && self.started.elapsed() >= self.interval * intervals
     }
@@ -307,18 +302,12 @@ impl<M: Machine> Applier<M> {
     }
 
     /// Gives the present state another place in the log and other members, durably.
-    pub fn jump(
-        &self,
-        to: LogId,
-        membership: StoredMembership,
-        given_up: Vec<(MemberId, DiskState)>,
-    ) {
+    pub fn jump(&self, to: LogId, membership: StoredMembership) {
         let mut state = self.state.write();
         let from = state.at.applied.replace(to);
         state.at.membership = membership;
-        state.at.recoveries.add(from, to, given_up);
+        state.at.recoveries.add(from, to);
         state.at.authors.applied(to);
-        // So no order that was given before now can give up these tables.
         let clock_ms = if self.clock.is_set() { self.clock.now_ms() } else { unix_ms() };
         state.at.last_write = Some(Write { entry: to, clock_ms });
         let applied = Applied::from(&state.at);

@@ -8,8 +8,8 @@ use openraft::{EntryPayload, RaftLogReader, storage::RaftLogStorage};
 use crate::{
     Fatal, Machine,
     apply::Applier,
-    arrival, forced,
-    order::GivenUp,
+    forced,
+    order::Founders,
     store::log::Log,
     types::{
         Entry, LeaderId, LogId, Member, MemberId, Membership, StoredMembership, Vote, member_id,
@@ -62,12 +62,12 @@ pub async fn from_nothing(node: &Node, log: &Log, voters: Vec<String>) -> Result
 }
 
 /// Takes all that this replica holds as committed, and moves it far ahead in term and index. Only
-/// it can then be elected, and every other member has to replace its tables with a copy.
+/// it can then be elected, and every other member has to copy its tables.
 pub async fn by_force<M: Machine>(
     node: &Node,
     mut log: Log,
     applier: &Applier<M>,
-    given_up: GivenUp,
+    founders: Founders,
 ) -> Result<(), Fatal> {
     let (from, end) = (applier.durable().applied.map_or(0, |id| id.index + 1), log.span().end);
     for start in (from..end).step_by(REPLAY_ENTRIES as usize) {
@@ -80,15 +80,14 @@ pub async fn by_force<M: Machine>(
     let vote = log.read_vote().await.map_err(Fatal::raft)?.map(|vote| vote.leader_id);
     let known = vote.max(applier.durable().applied.map(|id| id.leader_id));
     let unix_s = forced::last_recovery(&node.data_dir)?.unwrap_or(now.as_secs());
-    let term = forced::term(unix_s, known.map_or(0, |leader| leader.term).max(given_up.term));
-    let index = (now.as_micros() as u64).max(end).max(from).max(given_up.index + 1);
+    let term = forced::term(unix_s, known.map_or(0, |leader| leader.term).max(founders.term));
+    let index = (now.as_micros() as u64).max(end).max(from);
 
-    let (node_id, members) = first_members(node, given_up.voters)?;
+    let (node_id, members) = first_members(node, founders.voters)?;
     let log_id = LogId::new(LeaderId { term, node_id }, index);
     applier.go_on_by_force(node.data.generation(), term);
-    applier.jump(log_id, StoredMembership::new(Some(log_id), members), given_up.disks);
+    applier.jump(log_id, StoredMembership::new(Some(log_id), members));
     vote_for_jump(log, applier).await?;
-    arrival::note(applier).await?;
     applier.folder.set_order(None)?;
     tracing::warn!(term, index, "bootstrapped the group anew from this replica's data");
     Ok(())

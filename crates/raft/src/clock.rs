@@ -25,7 +25,7 @@ use tokio::{
 };
 
 use crate::{Fatal, Machine, Replica};
-use rule::{GroupClock, Outside, Reading, SLEW_DIVISOR};
+use rule::{GroupClock, Outside, Reading};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(500);
 /// While the clock is not set, the replica serves nobody.
@@ -34,8 +34,6 @@ const ASK_LIMIT: Duration = Duration::from_secs(4);
 const SAVE_INTERVAL: Duration = Duration::from_millis(100);
 /// The file is written again once the offset has moved this far.
 const SAVED_ERROR_MS: u64 = 20;
-/// A wall clock that is this far behind an entry on the disk is wrong.
-const PLAINLY_SLOW_MS: u64 = 2_000;
 /// Every version of the file has this size, so each replaces the last in one write.
 const FILE_BYTES: usize = 200;
 /// A file of another format counts as one from another boot.
@@ -168,20 +166,6 @@ impl Clock {
 
     pub fn is_set(&self) -> bool {
         self.state.lock().offset_ms().is_some()
-    }
-
-    /// The least time that can have passed since the group's time was `then_ms`, unless that or the
-    /// wall clock has taken a step, or the folder has been moved. `arrival` allows for those.
-    pub fn least_age_ms(&self, then_ms: u64) -> u64 {
-        let by_wall_ms = unix_ms().saturating_sub(then_ms);
-        match self.is_set().then(|| self.now_ms().saturating_sub(then_ms)) {
-            // The group's time runs fast only to catch up with the wall clocks.
-            Some(age_ms) if by_wall_ms.abs_diff(age_ms) <= SAVED_ERROR_MS => age_ms.min(by_wall_ms),
-            Some(age_ms) => age_ms - age_ms / SLEW_DIVISOR,
-            // A wall clock that is plainly slow says nothing.
-            None if unix_ms() + PLAINLY_SLOW_MS < then_ms => uptime_ms(),
-            None => by_wall_ms.min(uptime_ms()),
-        }
     }
 
     /// Notes the time of an applied entry.

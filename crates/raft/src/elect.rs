@@ -45,8 +45,6 @@ const STEP: Duration = Duration::from_millis(10);
 /// A leader serves nobody until it has applied its whole log, so a replica with more than this left
 /// to apply does not stand. It needs no leader to get through them, so one always comes to stand.
 const MAX_BACKLOG_TO_STAND: u64 = 128;
-/// A hold ends by itself once the replica that is being forced has been silent for this long.
-const HOLD: Duration = Duration::from_secs(10);
 /// Members' IDs have 32 bits.
 const NOBODY: MemberId = MemberId::MAX;
 
@@ -72,8 +70,6 @@ pub struct Comparison {
 pub struct Elections {
     policy: Arc<Mutex<Policy>>,
     started: Instant,
-    /// The replica that is being forced, and when it last said so.
-    holder: Arc<Mutex<Option<(MemberId, Instant)>>>,
     /// Ends a long step once the calm has.
     stirred: Arc<Notify>,
     resigning: Arc<tokio::sync::Mutex<()>>,
@@ -82,32 +78,12 @@ pub struct Elections {
 impl Elections {
     pub fn new(me: MemberId) -> Self {
         let policy = Policy::new(Peers::new(me), rand::random());
-        let (holder, stirred, resigning) = Default::default();
-        Self {
-            policy: Arc::new(policy.into()),
-            started: Instant::now(),
-            holder,
-            stirred,
-            resigning,
-        }
-    }
-
-    /// Until the hold ends, this replica takes no write, does not stand, and hears no other leader.
-    /// To Raft and to the bad-disk rule, that too is only a cut link.
-    pub fn hold_for(&self, forced: MemberId) {
-        *self.holder.lock() = Some((forced, Instant::now()));
-    }
-
-    pub fn end_hold_for(&self, forced: MemberId) {
-        self.holder.lock().take_if(|(holder, _)| *holder == forced);
-    }
-
-    pub fn holder(&self) -> Option<MemberId> {
-        self.holder.lock().filter(|(_, since)| since.elapsed() < HOLD).map(|(holder, _)| holder)
+        let (stirred, resigning) = Default::default();
+        Self { policy: Arc::new(policy.into()), started: Instant::now(), stirred, resigning }
     }
 
     pub fn takes_writes(&self) -> bool {
-        self.holder().is_none() && self.policy.lock().takes_writes()
+        self.policy.lock().takes_writes()
     }
 
     pub fn with<T>(&self, act: impl FnOnce(&mut Policy, u64) -> T) -> T {
@@ -139,8 +115,7 @@ impl Elections {
 
     /// Notes a message from `leader`, and says whether Raft may see it.
     pub fn listens_to(&self, leader: LeaderId) -> bool {
-        self.holder().is_none_or(|holder| holder == leader.node_id)
-            && self.with(|policy, now_ms| policy.listens_to(leader, now_ms))
+        self.with(|policy, now_ms| policy.listens_to(leader, now_ms))
     }
 
     pub fn answer(&self, caller: &str, Probe(report): Probe) -> Report {
@@ -226,8 +201,7 @@ async fn stand_when_due<M: Machine>(
     outgrown::rule_out(replica, net, health).await;
     loop {
         turn.notified().await;
-        let is_due = elections.with(|policy, now_ms| policy.should_stand(now_ms));
-        if !is_due || elections.holder().is_some() {
+        if !elections.with(|policy, now_ms| policy.should_stand(now_ms)) {
             continue;
         }
         let metrics = metrics_of(raft);

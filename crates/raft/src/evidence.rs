@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Fatal, Machine, forced,
-    order::DiskState,
+    order::Order,
     quorum::QuorumTracker,
     replica::Raft,
     store::disk::Checkpoint,
@@ -64,17 +64,23 @@ impl Write {
 pub struct Recoveries {
     /// Each survivor's last entry, and the one that it jumped to.
     gaps: Vec<(Option<LogId>, LogId)>,
-    /// Each other member's disk, as it told the latest survivor.
+    /// Releases up to 0.5.0 overwrote these disks. It is no longer used, but the format is frozen.
     given_up: Vec<(MemberId, DiskState)>,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskState {
+    write: Option<LogId>,
+    order: Option<Order>,
+}
+
 impl Recoveries {
-    pub fn add(&mut self, from: Option<LogId>, to: LogId, given_up: Vec<(MemberId, DiskState)>) {
+    pub fn add(&mut self, from: Option<LogId>, to: LogId) {
         self.gaps.push((from, to));
         if self.gaps.len() > MAX_GAPS {
             self.gaps[0].1 = self.gaps.remove(1).1;
         }
-        self.given_up = given_up;
+        self.given_up.clear();
     }
 
     /// The last entry of the history that the latest one went on from.
@@ -85,12 +91,6 @@ impl Recoveries {
     /// The entry that the latest one jumped to.
     pub fn last_reached(&self) -> Option<LogId> {
         Some(self.gaps.last()?.1)
-    }
-
-    /// Whether `member`'s disk, which ends at `last`, is one that the operator has given up.
-    fn gave_up(&self, member: MemberId, disk: DiskState, last: Option<LogId>) -> bool {
-        self.gaps.last().is_some_and(|(_, to)| last < Some(*to))
-            && self.given_up.contains(&(member, disk))
     }
 
     /// Whether the history jumps over this entry.
@@ -169,20 +169,16 @@ impl<M: Machine> HistoryCheck<M> {
         self.check(|committed| in_append(committed, self.quorum.ballot(), request))
     }
 
-    /// It must be called before Raft is given the copy.
-    pub fn copy(&self, copy: &Checkpoint, disk: DiskState) -> Result<(), CallError> {
+    /// It must be called before Raft is given the copy. `write` is this disk's last entry with commands.
+    pub fn copy(&self, copy: &Checkpoint, write: Option<LogId>) -> Result<(), CallError> {
         self.quorum.expect_copy(copy.applied);
         let applied = self.quorum.last_applied();
         let last = self.quorum.last_synced().max(applied);
-        if copy.recoveries.gave_up(*self.raft.node_id(), disk, last) {
-            return Ok(());
-        }
-        let mut held = [disk.write, applied, last].into_iter().flatten();
+        let mut held = [write, applied, last].into_iter().flatten();
         if let Some(lost) = held.find(|entry| copy.recoveries.skip(*entry)) {
+            let lost = describe(lost);
             return Err(self.raise(format!(
-                "This disk has {}, which a forced recovery left out. Either another disk took its \
-                 place then, or it was written to or given an order to force since.",
-                describe(lost)
+                "This disk has {lost}, which a forced recovery left out when another disk took its place."
             )));
         }
         self.check(|committed| in_copy(committed, copy))
@@ -255,15 +251,10 @@ mod tests {
     #[test]
     fn no_number_of_recoveries_hides_what_the_first_left_out() {
         let mut all = Recoveries::default();
-        let disk = |write| DiskState { write: Some(write), order: None };
         for term in 1..100 {
-            all.add(Some(id(term, 5)), id(term + 1, 0), vec![(7, disk(id(term, 6)))]);
+            all.add(Some(id(term, 5)), id(term + 1, 0));
             assert!((1..=term).all(|term| all.skip(id(term, 6))));
             assert!(!all.skip(id(1, 5)) && !all.skip(id(term, 5)) && all.gaps.len() <= MAX_GAPS);
-            let gave_up = |member, write| all.gave_up(member, disk(write), Some(write));
-            assert!(gave_up(7, id(term, 6)));
-            assert!(!gave_up(8, id(term, 6)) && !gave_up(7, id(term, 7)));
-            assert!(!gave_up(7, id(term - 1, 6)));
         }
     }
 

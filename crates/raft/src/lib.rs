@@ -33,7 +33,7 @@
 //!
 //! - The applier's `writer`, its `state`, and then any one lock of the tables or the quorum tracker.
 //! - The list of pins or of carriers, and then one of its items.
-//! - A folder's `changing`, and then its state. An order's findings, and then the network's peers.
+//! - A folder's `changing`, and then its state.
 //! - `voting`, `resigning` and a copy's `attempts` are turns, which are awaited with nothing held.
 //!
 //! # Crash recovery
@@ -44,7 +44,6 @@
 
 pub mod admin;
 mod apply;
-mod arrival;
 mod bootstrap;
 mod clock;
 mod compact;

@@ -33,7 +33,7 @@ use crate::{
 pub const PATIENCE: Duration = Duration::from_secs(3);
 /// An entry costs every replica a sync and two messages, whatever its size.
 const ENTRY_SPACING: Duration = Duration::from_millis(3);
-const FORWARD_SPACING: Duration = Duration::from_millis(1);
+const FORWARD_SPACING: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(3)];
 const RETRY_AFTER: Duration = Duration::from_millis(10);
 /// A little under a [`TICK`], which allows for the time that the last tick took to commit.
 const IDLE_AFTER: Duration = Duration::from_millis(85);
@@ -61,25 +61,25 @@ impl<M: Machine> Proposer<M> {
         let (leading, own) = (status.clone(), quorum.clone());
         let permit = Arc::new(Mutex::new(Permit::Ended));
         let held = permit.clone();
-        let to_raft =
-            Queue::start(ENTRY_SPACING, move |commands: Vec<Bytes>, priority, forced_s| {
-                let (is_tick, held) = (commands.is_empty(), held.clone());
-                let is_in_time = move || is_tick || held.lock().covers(forced_s);
-                let written = (is_in_time()
-                    && elections.takes_writes()
-                    && forced::takes_command(own.last_applied(), forced_s))
-                .then(|| {
-                    let (clock_ms, (rejoining, incarnations)) =
-                        (applier.clock.now_ms(), own.take_rejoining());
-                    let batch = Batch { clock_ms, priority, rejoining, commands, incarnations };
-                    replicate(raft.clone(), batch, leading.clone())
-                });
-                async move {
-                    let done = written.ok_or(Error::NoQuorum)?.await?;
-                    // The process may have been frozen meanwhile, for long enough to be replaced.
-                    is_in_time().then_some(done).ok_or(Error::InDoubt)
-                }
+        let spacing = [ENTRY_SPACING, M::CROWDED_SPACING];
+        let to_raft = Queue::start(spacing, move |commands: Vec<Bytes>, priority, forced_s| {
+            let (is_tick, held) = (commands.is_empty(), held.clone());
+            let is_in_time = move || is_tick || held.lock().covers(forced_s);
+            let written = (is_in_time()
+                && elections.takes_writes()
+                && forced::takes_command(own.last_applied(), forced_s))
+            .then(|| {
+                let (clock_ms, (rejoining, incarnations)) =
+                    (applier.clock.now_ms(), own.take_rejoining());
+                let batch = Batch { clock_ms, priority, rejoining, commands, incarnations };
+                replicate(raft.clone(), batch, leading.clone())
             });
+            async move {
+                let done = written.ok_or(Error::NoQuorum)?.await?;
+                // The process may have been frozen meanwhile, for long enough to be replaced.
+                is_in_time().then_some(done).ok_or(Error::InDoubt)
+            }
+        });
         let leader = status.clone();
         let to_leader = Queue::start(FORWARD_SPACING, move |commands, priority, forced_s| {
             let forward = Forward { batch: (commands, priority), forced_s: Some(forced_s) };

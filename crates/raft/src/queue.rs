@@ -27,10 +27,9 @@ const MAX_BATCHES_IN_FLIGHT: usize = 128;
 const URGENT_SPACING: Duration = Duration::from_millis(1);
 
 /// A batch is crowded if it has more than one routine request, or more than this many routine bytes.
-/// The next one then waits this many times as long. A batch costs much the same whatever its size,
+/// The next one then waits for the longer spacing. A batch costs much the same whatever its size,
 /// and a lone caller, who waits for each answer, never makes a crowd.
 const CROWDED_BYTES: usize = 2 << 10;
-const CROWDED_SPREAD: u32 = 3;
 
 /// A reply to each command, and the entry that held them.
 #[derive(Serialize, Deserialize)]
@@ -124,9 +123,10 @@ pub struct Queue<R> {
 }
 
 impl<R: Send + 'static> Queue<R> {
-    /// Starts a queue whose batches go to `send`, until the queue is dropped.
+    /// Starts a queue whose batches go to `send`, until the queue is dropped. Routine commands have the
+    /// second spacing after a crowded batch.
     pub fn start<F>(
-        routine_spacing: Duration,
+        routine_spacing: [Duration; 2],
         send: impl Fn(Vec<Bytes>, Priority, u64) -> F + Send + 'static,
     ) -> Self
     where
@@ -162,18 +162,18 @@ impl<R: Send + 'static> Queue<R> {
 
 async fn send_batches<R: Send + 'static, F>(
     shared: Arc<Shared<R>>,
-    routine_spacing: Duration,
+    [usual, crowded]: [Duration; 2],
     send: impl Fn(Vec<Bytes>, Priority, u64) -> F,
 ) where
     F: Future<Output = Result<Done<R>, Error>> + Send + 'static,
 {
     let in_flight = Arc::new(Semaphore::new(MAX_BATCHES_IN_FLIGHT));
-    let (mut last_sent, mut spread) = (Instant::now(), 1);
+    let (mut last_sent, mut spacing) = (Instant::now(), usual);
     while let Ok(slot) = in_flight.clone().acquire_owned().await {
-        shared.until_due(last_sent, routine_spacing * spread).await;
+        shared.until_due(last_sent, spacing).await;
         let requests = shared.waiting.lock().take_batch();
         let priority = requests.iter().map(|it| it.priority).fold(Priority::Routine, Ord::max);
-        spread = if is_crowded(&requests) { CROWDED_SPREAD } else { 1 };
+        spacing = if is_crowded(&requests) { crowded } else { usual };
         last_sent = Instant::now();
         let commands = requests.iter().flat_map(|request| request.commands.iter().cloned());
         let forced_s = requests.first().map_or(0, |first| first.forced_s);
@@ -226,7 +226,7 @@ mod tests {
     const SPACING: Duration = Duration::from_millis(3);
 
     fn instant_queue() -> Queue<()> {
-        Queue::start(SPACING, |commands, _, _| {
+        Queue::start([SPACING, 3 * SPACING], |commands, _, _| {
             let entry = LogId::new(LeaderId::new(1, 1), 1);
             ready(Ok(Done { entry, replies: vec![(); commands.len()] }))
         })
@@ -254,7 +254,7 @@ mod tests {
         for (callers, bytes) in [(2, 1), (1, CROWDED_BYTES + 1)] {
             assert_eq!(wait(1, 1, Priority::Routine).await, SPACING);
             assert_eq!(wait(callers, bytes, Priority::Routine).await, SPACING);
-            assert_eq!(wait(callers, bytes, Priority::Routine).await, SPACING * CROWDED_SPREAD);
+            assert_eq!(wait(callers, bytes, Priority::Routine).await, 3 * SPACING);
             assert_eq!(wait(1, 1, Priority::Urgent).await, URGENT_SPACING);
         }
     }

@@ -69,7 +69,7 @@ impl Reads {
         status: watch::Receiver<Status>,
     ) -> Self {
         let shared = (replica.clone(), net.clone(), status.clone());
-        let as_leader = Queue::start(Duration::ZERO, move |_, _, _| {
+        let as_leader = Queue::start([Duration::ZERO; 2], move |_, _, _| {
             let (leader, net, status) = shared.clone();
             async move {
                 let entry = tokio::select! {
@@ -79,7 +79,7 @@ impl Reads {
                 Ok(Done { entry: entry.ok_or(Error::NoQuorum)?, replies: vec![] })
             }
         });
-        let as_follower = Queue::start(Duration::ZERO, move |_, _, _| {
+        let as_follower = Queue::start([Duration::ZERO; 2], move |_, _, _| {
             let (follower, net, status) = (replica.clone(), net.clone(), status.clone());
             let far_leader = follower.quorum.ballot().filter(|it| elections.is_far(it.node_id));
             async move {

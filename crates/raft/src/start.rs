@@ -15,13 +15,13 @@ use crate::{
     Fatal, FolderState, Identity, Machine, Permit, Replica, Status,
     admin::members,
     apply::{Applier, StateMachine},
-    arrival, bootstrap, clock, compact,
+    bootstrap, clock, compact,
     copy::Copies,
     descriptors,
     elect::{self, Elections, standing::has_a_later_leader},
     evidence::{self, HistoryCheck},
-    forced, identity, lineage,
-    order::{self, GivenUp, Holds, Order},
+    identity, lineage,
+    order::{self, Founders, Order},
     propose::Proposer,
     quorum::{
         QuorumTracker, keeper,
@@ -35,7 +35,7 @@ use crate::{
     store::{folder::Folder, log::Log},
     types::{Position, Vote, member_id},
     wire::{client::Network, parcels::Carriers, server},
-    witness::{self, Witness},
+    witness::Witness,
 };
 
 /// The least of the Raft log that is kept, however small the tables.
@@ -90,13 +90,7 @@ impl<M: Machine> Replica<M> {
         let operators_clock = clock::hear_operator(&node.net);
         let identity = identity::establish(node, &folder).await?;
         let id = member_id(&node.name);
-        let (elections, order) = (Elections::new(id), folder.order()?);
-        // The holds come first, since replicas that are started together may soon take writes.
-        let mut holds = match order {
-            Some(Order::Given(moment)) => Holds::start(node, moment),
-            _ => None,
-        };
-        let opened = order::serve(node, identity, elections.clone(), holds.as_ref());
+        let elections = Elections::new(id);
         let quorum = QuorumTracker::new(id, BootId(rand::random()));
         let (log, applier) = open(node, identity, folder, config, quorum.clone()).await?;
         if !M::COLD.is_empty() {
@@ -107,18 +101,12 @@ impl<M: Machine> Replica<M> {
         if applier.folder.is_forced()? {
             bootstrap::vote_for_jump(log.clone(), &applier).await?;
         }
-        arrival::note(&applier).await?;
-        opened.get_or_init(|| applier.clone());
-        if let Some(Order::Given(moment)) = order {
-            if let Some(given_up) = review(node, holds.as_ref()).await? {
-                bootstrap::by_force(node, log.clone(), &applier, given_up).await?;
-            } else {
-                holds = None;
-                applier.folder.set_order(Some(Order::Lapsed(moment)))?;
-            }
+        if let Some(Order::Given(moment)) = applier.folder.order()? {
+            let founders = order::until_due(node, moment).await?;
+            bootstrap::by_force(node, log.clone(), &applier, founders).await?;
         } else if applier.folder.is_forced()? {
-            let nothing = GivenUp { voters: applier.folder.founders()?, ..GivenUp::default() };
-            bootstrap::by_force(node, log.clone(), &applier, nothing).await?;
+            let founders = Founders { voters: applier.folder.founders()?, term: 0 };
+            bootstrap::by_force(node, log.clone(), &applier, founders).await?;
         } else if applier.folder.is_first_member()? {
             bootstrap::from_nothing(node, &log, applier.folder.founders()?).await?;
             applier.clock.found_group();
@@ -216,7 +204,6 @@ impl<M: Machine> Replica<M> {
                 async { health.heartbeat().await }.boxed(),
                 async { this.0.applier.clock.keep_saved().await }.boxed(),
                 async { members::finish_changes(&this, &net).await }.boxed(),
-                async { release_once_led(holds, this.status()).await }.boxed(),
                 async { lineage::run(&this, &net, role, &health, witness).await }.boxed(),
                 async { elect::outgrown::stop_a_fork(&this, &health).await }.boxed(),
                 async { scrub::run(&this, data_dir).await }.boxed(),
@@ -278,25 +265,6 @@ async fn consult_mark<M: Machine>(
         log.save_vote(&Vote { leader_id, committed: false }).await.map_err(Fatal::raft)?;
     }
     Ok(())
-}
-
-/// What the order gives up, unless it has lapsed. The recovery's number is then beyond any in sight.
-async fn review(node: &Node, holds: Option<&Holds>) -> Result<Option<GivenUp>, Fatal> {
-    let Some(holds) = holds else { return Ok(None) };
-    let Some(_) = holds.given_up(node).await else { return Ok(None) };
-    let witnessed_s = witness::ask(node).await;
-    // That may have taken long.
-    let Some(given_up) = holds.given_up(node).await else { return Ok(None) };
-    let used_s = witnessed_s.max(forced::unix_s(given_up.term));
-    forced::outnumber(&node.data_dir, used_s)?;
-    Ok(Some(given_up))
-}
-
-/// Once the forced history has a leader, the history that it replaces can commit nothing more.
-async fn release_once_led(holds: Option<Holds>, mut status: watch::Receiver<Status>) -> ! {
-    status.wait_for(|status| status.leader.is_some()).await.ok();
-    drop(holds);
-    std::future::pending().await
 }
 
 async fn open<M: Machine>(

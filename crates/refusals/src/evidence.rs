@@ -24,7 +24,7 @@ use kestrel_protocol::{
 };
 
 use crate::{
-    Entry, Sealed,
+    Entry, Expiry, Sealed,
     archived::{self, Object},
     split,
 };
@@ -53,6 +53,9 @@ pub struct Block {
     pub timestamp_s: u64,
     pub refused: BTreeSet<TxHash>,
     pub postponed: BTreeSet<TxHash>,
+    /// What an [`Expiry`] has in place of `refused`, in the log's order. One may have more than a list
+    /// has room for, and the log loses its last records first.
+    pub expired: Vec<TxHash>,
     /// Entries with hashes that are yet to be fetched.
     pub objects: Vec<Object>,
     /// Whether a node has read the block itself, which stands in for a damaged object.
@@ -60,7 +63,7 @@ pub struct Block {
     /// Those of the entries whose hashes are in `refused`.
     digests: BTreeSet<B64>,
     parents: BTreeSet<BlockHash>,
-    pub end: Position,
+    end: Position,
 }
 
 /// All that the archive and the surviving nodes have shown of other histories.
@@ -68,6 +71,20 @@ pub struct Block {
 pub struct Evidence {
     blocks: BTreeMap<Id, Block>,
     histories: BTreeMap<Recovery, History>,
+    commits: BTreeSet<Commit>,
+    expiries: BTreeMap<Expiry, Block>,
+}
+
+/// Harrowgate's own word that it committed a block. Followers can withhold one, but not make one up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Commit {
+    /// The first log position that the block does not cover. Commits are ordered by it.
+    pub end: Position,
+    pub number: u64,
+    pub hash: BlockHash,
+    pub history: Recovery,
+    /// A time at which that history was running.
+    pub time_ms: u64,
 }
 
 #[derive(Default)]
@@ -76,8 +93,6 @@ struct History {
     sealed: BTreeSet<Id>,
     /// Blocks that are said to have committed.
     heads: BTreeSet<Id>,
-    /// Those of them that a follower has heard Harrowgate announce. Any other may have missed its deadline.
-    heard: BTreeSet<Id>,
     /// The last that Harrowgate's archived entries commit.
     archived_head: Option<Id>,
     /// The furthest that a block with an entry reaches.
@@ -100,7 +115,10 @@ impl Evidence {
         if block.digests.insert(digest) {
             let (refused, postponed) = split(&refused);
             block.objects.retain(|object| object.digest != digest);
-            block.refused.extend(refused);
+            match sealed.expiry() {
+                Some(_) => block.expired.extend(refused),
+                None => block.refused.extend(refused),
+            }
             block.postponed.extend(postponed);
         }
     }
@@ -122,9 +140,11 @@ impl Evidence {
 
     /// A follower says that `history` had committed this block by `time_ms`, or with 0 that it may have.
     pub fn add_head(&mut self, history: Recovery, number: u64, hash: BlockHash, time_ms: u64) {
-        let history = self.history(history, time_ms);
-        history.heads.insert((number, hash));
-        history.heard.extend((time_ms > 0).then_some((number, hash)));
+        self.history(history, time_ms).heads.insert((number, hash));
+    }
+
+    pub fn add_commit(&mut self, commit: Commit) {
+        self.commits.insert(commit);
     }
 
     /// The same, from Harrowgate's own entries. Only such a head can rule a block out.
@@ -138,7 +158,11 @@ impl Evidence {
         self.history(history, 0).opened_at = position;
     }
 
-    fn add_sealed(&mut self, Sealed { block, history, .. }: Sealed) -> &mut Block {
+    fn add_sealed(&mut self, sealed @ Sealed { block, history, .. }: Sealed) -> &mut Block {
+        if let Some(expiry) = sealed.expiry() {
+            let new = || Block { number: block.number, ..Block::default() };
+            return self.expiries.entry(expiry).or_insert_with(new);
+        }
         let history = self.history(history, block.timestamp_s.saturating_mul(1000));
         history.sealed.insert((block.number, block.hash));
         history.sealed_to = history.sealed_to.max(block.end);
@@ -183,17 +207,39 @@ impl Evidence {
         Undone { blocks, gaps: missing.into_iter().chain(gaps).collect() }
     }
 
-    /// The last undone block that has surely committed, and has an entry.
-    pub fn last_committed(&self, chain: &impl Restored) -> Option<(BlockHash, &Block)> {
-        let histories = self.histories.iter().filter(|(id, it)| !chain.ignores(**id, it.last_ms));
-        let heads = histories.flat_map(|(_, history)| {
-            let archived = history.archived_head.iter().flat_map(|head| self.parents(head));
-            history.heard.iter().copied().chain(archived)
-        });
-        let stored = self.blocks.iter().filter(|(_, it)| it.is_stored).map(|(id, _)| *id);
-        let has_entry = |id: &Id| self.histories.values().any(|it| it.sealed.contains(id));
-        let undone = heads.chain(stored).filter(|id| !chain.has(id.0, id.1) && has_entry(id));
-        undone.map(|id| (id.1, &self.blocks[&id])).max_by_key(|(_, block)| block.end)
+    /// What was called expired, and which nothing but a list may now keep from running, the newest first.
+    /// The log may have lost its record, unless that lies in the log's `present` history. And if Harrowgate
+    /// has lost its own history, which is any but `own`, the mark that passed it may be gone too.
+    /// The head was built on the log's history `at_head`.
+    pub fn lost_expiries(
+        &self,
+        (chain, own): (&impl Restored, Recovery),
+        at_head: u64,
+        present: Option<u64>,
+    ) -> Vec<(&Expiry, &Block)> {
+        let head = chain.head();
+        let is_lost = |it: &Expiry| {
+            let is_past_head = (it.log_forced_s, it.end) > (at_head, head.end);
+            let may_lack_record = present.is_some_and(|present| it.log_forced_s != present);
+            let (number, timestamp_s) = it.head;
+            let may_lack_mark =
+                it.history != own && !chain.ignores(it.history, timestamp_s.saturating_mul(1000));
+            // What the head had left queued or deferred lies before its end.
+            (is_past_head && may_lack_record)
+                || (may_lack_mark && (is_past_head || number >= head.number))
+        };
+        self.expiries.iter().rev().filter(|(expiry, _)| is_lost(expiry)).collect()
+    }
+
+    /// The last undone block that has surely committed, and has an entry. Deadlines are waived up to
+    /// its end, so no follower's word may move that.
+    pub fn last_committed(&self, chain: &impl Restored) -> Option<Commit> {
+        let has_entry = |id| self.histories.values().any(|it| it.sealed.contains(&id));
+        self.commits.iter().copied().rfind(|&Commit { number, hash, history, time_ms, .. }| {
+            !chain.ignores(history, time_ms)
+                && !chain.has(number, hash)
+                && has_entry((number, hash))
+        })
     }
 
     /// The blocks that this history may have committed and the chain lacks, with or without entries.

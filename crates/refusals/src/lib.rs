@@ -18,6 +18,10 @@
 //! - An entry may have too many hashes, while it is in doubt whether a record was a later copy of an
 //!   included transaction, but an honest one never has too few. A review takes the union of them all.
 //!
+//! A node can also call a transaction expired that no block has refused yet. Only its record's
+//! timestamp then keeps it from running, so it could be sent again if the log lost that. Such hashes get
+//! an entry too, with an [`Expiry`] in place of a block, which is stored before any of them is shown.
+//!
 //! # Crash recovery
 //!
 //! A restart begins a new file of the journal, and uploads the entries that the archive may lack.
@@ -27,8 +31,8 @@ mod evidence;
 pub mod journal;
 mod recorder;
 
-pub use evidence::{Block, Evidence, Restored, Undone};
-use kestrel_protocol::{TxHash, ledger::Recovery, undone::BlockLink};
+pub use evidence::{Block, Commit, Evidence, Restored, Undone};
+use kestrel_protocol::{BlockHash, Position, TxHash, ledger::Recovery, undone::BlockLink};
 pub use recorder::{Recorder, Stopped, Ticket};
 use serde::{Deserialize, Serialize};
 
@@ -42,10 +46,40 @@ pub struct Sealed {
     pub epoch: u64,
 }
 
+/// When some transactions were called expired, and where their records lay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Expiry {
+    /// The history of the log, and a position in it that is past all of the records.
+    pub log_forced_s: u64,
+    pub end: Position,
+    /// Harrowgate's history, and its head's number and timestamp.
+    pub history: Recovery,
+    pub head: (u64, u64),
+}
+
+/// No block has this hash, so it tells the two kinds of entry apart.
+const EXPIRY: BlockHash = BlockHash::ZERO;
+
+impl From<Expiry> for Sealed {
+    fn from(Expiry { log_forced_s, end, history, head: (number, timestamp_s) }: Expiry) -> Self {
+        let block = BlockLink { number, hash: EXPIRY, parent: EXPIRY, timestamp_s, end };
+        Self { block, history, epoch: log_forced_s }
+    }
+}
+
+impl Sealed {
+    fn expiry(self) -> Option<Expiry> {
+        let Self { block, history, epoch: log_forced_s } = self;
+        let head = (block.number, block.timestamp_s);
+        (block.hash == EXPIRY).then_some(Expiry { log_forced_s, end: block.end, history, head })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub sealed: Sealed,
     /// The hashes whose first outcome is a refusal in this block, and those that its amendment lists.
+    /// Those that [reverted](kestrel_protocol::undone::as_reverted) count too.
     /// [`THEN_POSTPONED`] may follow, with more.
     pub refused: Vec<TxHash>,
 }

@@ -55,6 +55,8 @@ pub enum Verdict {
     /// It is not appended, for this reason. That says nothing about other copies.
     Shed(Shed),
     InDoubt,
+    /// Its caller may not see its sender. That too says nothing about other copies.
+    Forbidden,
 }
 
 /// What has become of another copy, as far as a resend's answer depends on it.
@@ -156,6 +158,7 @@ impl Case {
             (Verdict::Known(Fate::Finalized), _) | (Verdict::Known(_), true) => Error::Repeat(hash),
             (Verdict::Rejected(rejection), true) => rejection.into(),
             (Verdict::Shed(why), _) => Error::Overloaded(hash, why),
+            (Verdict::Forbidden, _) => Error::Forbidden("this token does not see the sender"),
             _ => Error::InDoubt(hash),
         })
     }

@@ -22,6 +22,8 @@ pub const UNAVAILABLE: i32 = -32002;
 pub const LOCAL_FAULT: i32 = -32603;
 /// The `data.reason` of [`Error::Behind`].
 const BEHIND: &str = "behind";
+/// That of [`Error::Crowded`].
+const CROWDED: &str = "crowded";
 const HAS_RIVAL: &str = "has_rival";
 const STILL_OPEN: &str = "still_open";
 const OVERLOADED: &str = "in doubt: overloaded; send the same bytes again later: ";
@@ -103,6 +105,8 @@ pub enum Error {
     AlreadyRefusing { hash: TxHash, cause: Cause },
     #[error("in doubt: this node cannot tell whether {0} is accepted; send the same bytes again")]
     InDoubt(TxHash),
+    #[error("in doubt: this node is cut off from the log; send the bytes of {0} to another node")]
+    CutOff(TxHash),
     /// EIP-7966's timeout.
     #[error(
         "{0} is accepted, but its receipt could not be given in time; do not pay again, but wait \
@@ -131,6 +135,11 @@ pub enum Error {
     /// This call added nothing to the log. Nobody has looked for a copy from another call.
     #[error("{OVERLOADED}{}", .1.words())]
     Overloaded(TxHash, Shed),
+    /// On a private chain. It depends only on the call and the caller's rights.
+    #[error("forbidden: {0}")]
+    Forbidden(&'static str),
+    #[error("unauthenticated: {0}")]
+    Unauthenticated(Cow<'static, str>),
     #[error("busy: {0}; try again shortly")]
     Busy(&'static str),
     #[error("limit exceeded: {0}")]
@@ -159,6 +168,9 @@ pub enum Error {
     /// This node may lack a block that another has shown, or hold one that is undone.
     #[error("cannot tell: {0}")]
     Behind(&'static str),
+    /// It is not `busy`, which viem repeats so often that refusing a payment would cost more than making it.
+    #[error("overloaded: too many payments are beginning at this node; ask another, or later")]
+    Crowded,
     /// This node cannot tell. Another node, or this one later, may.
     #[error("{0}")]
     Unavailable(String),
@@ -201,15 +213,19 @@ impl Error {
             Self::Call(_) | Self::LegDenied(_) | Self::NoFilter => -32000,
             Self::NotFound(_) | Self::NoBlock | Self::LostFilter | Self::UndoneFilter => -32001,
             Self::History(error) if error.is_local() => LOCAL_FAULT,
-            Self::Behind(_) | Self::Unavailable(_) | Self::History(_) => UNAVAILABLE,
+            Self::Behind(_) | Self::Crowded | Self::Unavailable(_) | Self::History(_) => {
+                UNAVAILABLE
+            }
             Self::StillOpen(_, AskAgain::Request) => UNAVAILABLE,
             Self::StillOpen(_, AskAgain::Call) => -32005,
             Self::Rejected(_) | Self::AlreadyRefused(_) => -32003,
             Self::Busy(_) | Self::Limit(_) | Self::NonceLost(_) | Self::HasRival(_) => -32005,
             Self::InDoubt(_)
+            | Self::CutOff(_)
             | Self::Overloaded(..)
             | Self::Repeat(_)
             | Self::AlreadyRefusing { .. } => -32010,
+            Self::Forbidden(_) | Self::Unauthenticated(_) => -32007,
             Self::Param { .. } => -32602,
         }
     }
@@ -225,12 +241,18 @@ impl Error {
                 }
                 data
             }
-            Self::InDoubt(hash) | Self::Repeat(hash) | Self::AlreadyRefusing { hash, .. } => {
+            Self::InDoubt(hash)
+            | Self::CutOff(hash)
+            | Self::Repeat(hash)
+            | Self::AlreadyRefusing { hash, .. } => {
                 json!(hash)
             }
             Self::NotFinal(hash) => json!(hash),
+            Self::Forbidden(_) => json!({ "reason": "forbidden" }),
+            Self::Unauthenticated(_) => json!({ "reason": "unauthenticated" }),
             Self::Busy(_) => json!({ "reason": "busy" }),
             Self::Behind(_) => json!({ "reason": BEHIND }),
+            Self::Crowded => json!({ "reason": CROWDED }),
             Self::HasRival(_) => json!({ "reason": HAS_RIVAL }),
             Self::StillOpen(..) => json!({ "reason": STILL_OPEN }),
             Self::NonceLost(_) => json!({ "reason": Reason::NonceUsed }),
@@ -259,6 +281,11 @@ pub fn has_rival(error: &ErrorObject) -> bool {
 /// The same for [`Error::Behind`].
 pub fn is_behind(error: &ErrorObject) -> bool {
     reason_of(error) == Some(BEHIND)
+}
+
+/// The same for [`Error::Crowded`].
+pub fn is_crowded(error: &ErrorObject) -> bool {
+    reason_of(error) == Some(CROWDED)
 }
 
 /// The same for [`Error::StillOpen`] with [`AskAgain::Request`].
@@ -330,7 +357,10 @@ impl From<PastError> for Error {
     fn from(error: PastError) -> Self {
         let why = match error {
             PastError::Cursor => return Self::param("cursor", error),
-            PastError::Lacking | PastError::Undone(_) | PastError::Diverges(_) => error.to_string(),
+            PastError::Lacking
+            | PastError::Expired(_)
+            | PastError::Undone(_)
+            | PastError::Diverges(_) => error.to_string(),
             PastError::Disk(_) | PastError::Malformed(_) => {
                 causes::log(&error);
                 "it cannot be read; ask another node".into()

@@ -152,6 +152,8 @@ pub const HEAD_CHECK_TIME: Duration = Duration::from_secs(1);
 pub const SHOWN_HEAD_TIME: Duration = Duration::from_secs(4);
 /// Reads that wait for the log's end, or for the pending block.
 pub const QUEUED_LOOKUPS: usize = 65_536;
+/// The reads of accounts that a front puts in one question.
+pub const GATHERED_READS: usize = 256;
 /// How long a read waits for the log's leader.
 pub const LOOKUP_TIME: Duration = Duration::from_secs(3);
 /// The same while the log's feed shows that it is at work, and so is only far away or slow.
@@ -227,6 +229,10 @@ pub const BACKLOG_BYTES: usize = 128 << 20;
 pub const LAGGING_SHARE: usize = 16_384;
 /// How far behind the head an `outcomes` subscription may start.
 pub const OUTCOMES_REPLAY_BLOCKS: u64 = 1_024;
+/// The blocks that such a subscriber may fall behind by, and still be served from memory: this many, or
+/// fewer if their lists take more than [`LISTED_BYTES`], which is 4.8 million transactions.
+pub const LISTED_BLOCKS: usize = 128;
+pub const LISTED_BYTES: usize = 256 << 20;
 /// How long a node that is behind keeps its subscribers while it gets no further block, and how long
 /// while it gets them late.
 pub const SILENT_SUBSCRIBER_TIME: Duration = Duration::from_secs(5);

@@ -5,6 +5,8 @@ use kestrel_admission::jsonrpc::SubscriptionNames;
 
 use crate::{error::Result, filter_id, params::Args};
 
+pub const FILL: &str = "eth_fillTransaction";
+pub const ESTIMATE: &str = "eth_estimateGas";
 pub const POLL: &str = "eth_getFilterChanges";
 pub const STATUS: &str = "kestrel_getTransactionStatus";
 
@@ -22,6 +24,7 @@ pub const KESTREL: SubscriptionNames = SubscriptionNames {
 };
 pub const SUBSCRIPTIONS: [SubscriptionNames; 2] = [ETH, KESTREL];
 pub const STATUS_SUBSCRIPTION: &str = "transactionStatus";
+pub const TRANSFERS_SUBSCRIPTION: &str = "transfers";
 
 /// For a call that names a filter, what tells whether that lives at a node.
 pub fn lives_at(

@@ -51,6 +51,9 @@ pub enum RejectionReason {
     Oversized,
     WalletBlocked,
     Expired,
+    NotAllowed,
+    NotRegistered,
+    WalletSuspended,
 }
 
 /// What a rejection rests on, which says how it could be wrong.
@@ -64,6 +67,8 @@ pub enum Basis {
     Account,
     /// A rule that the operator may have lifted in such a block.
     Rule,
+    /// The rights of a private chain, which are read only after a check of the head.
+    Rights,
 }
 
 impl RejectionReason {
@@ -78,6 +83,7 @@ impl RejectionReason {
                 Basis::Account
             }
             Underpriced | GasCap | Oversized | WalletBlocked => Basis::Rule,
+            NotAllowed | NotRegistered | WalletSuspended => Basis::Rights,
         }
     }
 

@@ -9,6 +9,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use alloy_primitives::{Address, B256};
 use bytes::Bytes;
 use futures::{Stream, stream};
 use jsonrpsee::types::ErrorObjectOwned;
@@ -85,6 +86,9 @@ pub enum Ask {
         /// How long ago the batch began, if the question is for a call in one.
         #[serde(default)]
         batch_age: Option<Duration>,
+        /// On a private chain, the signer of the client's token.
+        #[serde(default)]
+        viewer: Option<Address>,
     },
     /// The front has passed on this many more of the question's pieces or notifications.
     Took {
@@ -93,6 +97,8 @@ pub enum Ask {
     End {
         has_reached_client: bool,
     },
+    /// The front has taken an [offer](Told::Offered), and has that message already.
+    Decline,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -134,6 +140,9 @@ pub enum Topic {
         /// Whether it may be told [`Told::Piece`] and [`Told::Passed`]. A front of release 0.4 may not.
         #[serde(default)]
         takes_pieces: bool,
+        /// Whether it may be told [`Told::Offered`]. A front of release 0.5 may not.
+        #[serde(default)]
+        takes_offers: bool,
     },
 }
 
@@ -191,6 +200,10 @@ pub enum Told {
     /// As [`Self::Long`], for several calls. The pieces are the JSON of a list of `Result`s.
     LongGroup {
         stale_head: Option<u64>,
+    },
+    /// The next message is long, and has this hash. Its pieces follow unless the front declines them.
+    Offered {
+        hash: B256,
     },
 }
 
@@ -291,6 +304,16 @@ pub fn text_of(result: Encoded) -> String {
 pub fn json_of(text: String) -> Answer<Json> {
     let garbled = |_| Error::Unavailable("cannot tell: an rpc node's answer is no JSON".into());
     Ok(RawValue::from_string(text).map_err(garbled)?)
+}
+
+/// Whether these parameters are an address and `latest`, as libraries write them, and nothing else.
+pub fn is_of_an_account_at_head(params: &str) -> bool {
+    const DIGITS: usize = 40;
+    let parts = params.strip_prefix(r#"["0x"#).and_then(|it| it.split_at_checked(DIGITS));
+    parts.is_some_and(|(digits, rest)| {
+        digits.bytes().all(|it| it.is_ascii_hexdigit())
+            && [r#"","latest"]"#, r#"", "latest"]"#].contains(&rest)
+    })
 }
 
 impl Topic {

@@ -15,6 +15,7 @@ mod light;
 mod logs;
 mod memo;
 mod overview;
+mod private;
 mod render;
 mod simulate;
 mod state;
@@ -37,9 +38,10 @@ use kestrel_admission::{
     Budget, Permit, Request,
     jsonrpc::{self, Answer, Encoded, Json, Params},
 };
+use kestrel_chain::StateView;
 use kestrel_net::{Group, Net};
 use kestrel_node::Node;
-use kestrel_protocol::Role;
+use kestrel_protocol::{Genesis, Role};
 use kestrel_rpc_types::{
     answers::{answer, answer_hex_calls, json},
     backend::Answers,
@@ -85,7 +87,8 @@ pub fn spawn(parts: &Parts, node: &Node) -> Local {
         head_check.clone(),
         log,
     );
-    let reads = Reads { table: Methods::all(shared.clone(), &node.net), shared: shared.clone() };
+    let table = Methods::all(shared.clone(), &node.net).into();
+    let reads = Reads { table, shared: shared.clone() };
     Local {
         judge,
         reads,
@@ -98,18 +101,24 @@ pub fn spawn(parts: &Parts, node: &Node) -> Local {
 const NO_ROOM_FOR_RESULT: Error = Error::Busy("too many large results are waiting at this node");
 const NO_ROOM_FOR_PARAMS: Error = Error::Busy("too many large calls are waiting at this node");
 
-type ReadMethod = Box<dyn Fn(Arc<Api>, Vec<RawParams>) -> Answers + Send + Sync>;
+type ReadMethod = Arc<dyn Fn(Arc<Api>, Vec<RawParams>) -> Answers + Send + Sync>;
+type Table = HashMap<&'static str, ReadMethod>;
 
-/// Every read, filter and subscription.
+/// Every read, filter and subscription. On a private chain, each passes [`private`] here.
 pub struct Reads {
-    table: HashMap<&'static str, ReadMethod>,
+    table: Arc<Table>,
     shared: Arc<Shared>,
 }
 
 impl Reads {
     pub fn answer(&self, request: &Request, method: &str, calls: Vec<RawParams>) -> Answers {
-        match self.table.get(method) {
-            Some(answer) => answer(self.shared.serving(request.clone()), calls),
+        match self.table.get_key_value(method) {
+            Some((name, _)) if self.shared.is_private => {
+                let calls = calls.into_iter().map(RawParams::into_owned).collect();
+                let api = self.shared.serving(request.clone());
+                private::answer(api, self.table.clone(), name, calls).boxed()
+            }
+            Some((_, answer)) => answer(self.shared.serving(request.clone()), calls),
             None => ready(vec![Err(jsonrpc::no_such_method(method)); calls.len()]).boxed(),
         }
     }
@@ -124,13 +133,13 @@ impl Reads {
         resume_at: Option<u64>,
         note_passed: subscriptions::NotePassed,
     ) -> impl Future<Output = Answer<(jsonrpc::Push, Option<u64>)>> + use<> {
-        subscriptions::start(
-            self.shared.serving(request.clone()),
-            method == ETH.subscribe,
-            params,
-            resume_at,
-            note_passed,
-        )
+        let (api, is_eth) = (self.shared.serving(request.clone()), method == ETH.subscribe);
+        let start =
+            move |api, params| subscriptions::start(api, is_eth, params, resume_at, note_passed);
+        match api.is_private {
+            true => private::subscribe(api, params, start).boxed().left_future(),
+            false => start(api, params).right_future(),
+        }
     }
 
     /// Its client may never see this poll's changes, so no later poll may seem to follow on from them.
@@ -159,6 +168,7 @@ impl Deref for Api {
 
 /// What every request shares.
 struct Shared {
+    is_private: bool,
     blocks: Arc<Blocks>,
     txs: Arc<TxIndex>,
     pending: Arc<Pending>,
@@ -181,6 +191,9 @@ struct Shared {
     block_replies: blocks::Replies,
     head_outcomes: Memo<Json>,
     brief_head_outcomes: Memo<Json>,
+    /// The same for earlier blocks, by the last bits of their numbers.
+    old_outcomes: [Memo<Json>; 4],
+    listings: Arc<subscriptions::Listings>,
 }
 
 impl Shared {
@@ -201,6 +214,8 @@ impl Shared {
             pending: pending.clone(),
         });
         Self {
+            // The state decides, so that no edit of this node's files can open the chain.
+            is_private: blocks.view().head().block.account(Genesis::ACCESS).has_code(),
             rounds,
             head_check,
             ledger: net.group(Role::Ledger),
@@ -212,6 +227,8 @@ impl Shared {
             block_replies: Default::default(),
             head_outcomes: Memo::default(),
             brief_head_outcomes: Memo::default(),
+            old_outcomes: Default::default(),
+            listings: Arc::default(),
             statuses: statuses.into(),
             forecaster,
             barrier,
@@ -254,12 +271,12 @@ fn watch_bytes(terms: usize) -> usize {
 
 /// The table of methods while it is being filled.
 struct Methods {
-    table: HashMap<&'static str, ReadMethod>,
+    table: Table,
     shared: Arc<Shared>,
 }
 
 impl Methods {
-    fn all(shared: Arc<Shared>, net: &Net) -> HashMap<&'static str, ReadMethod> {
+    fn all(shared: Arc<Shared>, net: &Net) -> Table {
         let mut methods = Self { table: Default::default(), shared };
         methods.add_plain("eth_syncing", |api| syncing::report(&api.blocks, &api.sync));
         methods.add_plain("eth_coinbase", |api| api.blocks.params().operator);
@@ -278,6 +295,7 @@ impl Methods {
         kestrel::register(&mut methods);
         overview::register(&mut methods, net);
         story::register(&mut methods);
+        private::register(&mut methods);
         methods.table
     }
 
@@ -339,7 +357,7 @@ impl Methods {
             };
             join_all(calls.into_iter().map(ask)).boxed()
         };
-        self.table.insert(name, Box::new(answer_all));
+        self.table.insert(name, Arc::new(answer_all));
     }
 
     /// Adds a method of one parameter that gets all its calls in a request at once. Status
@@ -357,7 +375,7 @@ impl Methods {
         let answer_all = move |api: Arc<Api>, calls: Vec<RawParams>| {
             answer_hex_calls(&calls, field, |good| method(api, good))
         };
-        self.table.insert(name, Box::new(answer_all));
+        self.table.insert(name, Arc::new(answer_all));
     }
 
     /// Adds a method that takes no parameters, cannot fail, and does not wait for Harrowgate.

@@ -45,6 +45,7 @@ use kestrel_view::{
 };
 use parking_lot::Mutex;
 
+pub(crate) use self::check::lasting_rejection;
 use self::{
     afresh::Afresh,
     check::{Standing, backing_off, has_no_coin, is_next_transfer, quota_of},
@@ -105,6 +106,7 @@ impl Judge {
     fn screen_once(&self, cases: &mut [&mut Case], unread_from: Position) -> u64 {
         let (view, txs) = (self.parts.blocks.view(), &self.parts.txs);
         let (tip, log_ms) = (&view.tip().block, self.parts.sync.progress.read_ms());
+        cases.iter().for_each(|case| txs.open.prefetch(&case.tx.record));
         let accounts = accounts_in(tip, cases.iter().map(|case| case.tx.record.sender));
         for (case, account) in cases.iter_mut().zip(accounts) {
             (case.tx.sealed_nonce, case.unread_from) = (account.nonce, unread_from);

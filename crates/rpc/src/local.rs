@@ -108,13 +108,14 @@ impl Backend for Local {
                 it.may_be_unfinished(head_number).then(|| (it.tx.clone(), may_be_passed))
             };
             let (tx, may_be_passed) = txs.open.read(hash, open)??;
-            Some(Unfinished {
+            let unfinished = Unfinished {
                 position: tx.position,
                 age: Duration::from_millis(now_ms.saturating_sub(tx.timestamp_ms)),
                 head_number,
                 may_be_passed,
                 nearby: nearby_blocks(&blocks.view(), &txs.open, tx.position),
-            })
+            };
+            self.reads.as_seen(request, tx.sender, unfinished)
         })
     }
 
@@ -146,7 +147,10 @@ impl Backend for Local {
         deadline: Instant,
     ) -> BoxFuture<'a, Option<Counted>> {
         Box::pin(async move {
-            let judging = self.judge.take(request, step, &mut cases, deadline);
+            let judging = async {
+                self.reads.apply_rights(request, &mut cases).await;
+                self.judge.take(request, step, &mut cases, deadline).await
+            };
             let sends = timeout_at(deadline.into(), judging).await.ok()?;
             (!sends.is_empty()).then(|| {
                 let (progress, runtime) = (self.parts.sync.progress.clone(), Handle::current());

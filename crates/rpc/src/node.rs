@@ -29,7 +29,7 @@ use kestrel_view::{
         peer_heads,
         publisher::{Publisher, QUEUED_TURNS},
         refusals::Refusals,
-        shedding, syncing,
+        shedding, syncing, vouching,
     },
     history::{self, backfill, committed, recorder, writer},
     parts::Parts,
@@ -85,9 +85,12 @@ async fn follow_and_serve(node: Node) -> anyhow::Result<()> {
             let backend = Arc::new(api::spawn(&parts, &node));
             let front = kestrel_front::serve(&node, backend.clone())?;
             server::serve(&node, backend.clone());
+            let vouching = vouching::find_start(txs, &backend.barrier);
             tokio::select! {
+                never = vouching.then(|()| std::future::pending()) => never,
                 () = front => {}
                 never = backend.reads.keep_filters() => never,
+                never = backend.reads.report_pipeline(&node.health) => never,
                 never = syncing::watch(blocks, sync, load, &node.health) => never,
                 never = peer_heads::watch(blocks, sync, &node.net) => never,
                 never = shedding::watch(load, sync, &node.net, &node.health) => never,

@@ -13,13 +13,15 @@ use std::{
 
 use futures::{FutureExt, Stream, StreamExt};
 use kestrel_admission::{
-    Budget, Clients, Recent, Request,
+    Budget, Clients, Recent, Request, Turnstile,
     jsonrpc::{RelayedConnection, reply_budget},
 };
+use kestrel_front::outlast_stalls;
 use kestrel_net::{CallError, Caller, Replies};
 use kestrel_node::{Health, Node};
 use kestrel_rpc_types::{
     backend::Backend,
+    limits::BEGINNING_TIME,
     wire::{Ask, Asked, Condition, Fitness, FromFront, ToFront, Topic, gather},
 };
 use kestrel_view::{load::Peers, parts::Parts, sync::Freshness};
@@ -52,6 +54,8 @@ struct Server {
     keeps_wallet_index: bool,
     /// What fronts have yet to take. They count a result only once it is whole, so this bounds them too.
     replies: Budget,
+    /// A front cannot tell that this node is short of CPU, until it turns some of its payments away.
+    beginnings: Turnstile,
     /// When each front last said that it had sends.
     sending: Mutex<HashMap<Arc<str>, Instant>>,
     /// Each read, send or subscription that is being served has a clone.
@@ -67,9 +71,11 @@ pub fn serve(node: &Node, backend: Arc<Local>) {
         keeps_past_state: node.keeps_past_state,
         keeps_wallet_index: node.keeps_wallet_index,
         replies: reply_budget("fronts_replies", &node.limits),
+        beginnings: Turnstile::new("new_payments", BEGINNING_TIME),
         sending: Mutex::default(),
         serving: Arc::default(),
     });
+    node.net.spawn(outlast_stalls(server.backend.clone(), server.beginnings.clone()));
     let serving = Arc::downgrade(&server.serving);
     node.net.spawn(node.health.drain().hand_over("its fronts to leave", async move {
         let left = async {
@@ -125,14 +131,15 @@ impl Server {
             let floor = (!is_reached).then(|| Arc::new(floor));
             for Asked { id, ask } in items {
                 match ask {
-                    Ask::Open { client, connection: number, topic, batch_age } => {
+                    Ask::Open { client, connection: number, topic, batch_age, viewer } => {
                         let open = || RelayedConnection::new(&self.clients, &self.replies);
                         let mut connection = connections.get_or_insert_with(number, open);
                         if connection.is_closed() {
                             connection = open();
                             connections.insert(number, connection.clone());
                         }
-                        let caller = connection.caller(client);
+                        let mut caller = connection.caller(client);
+                        caller.viewer = viewer;
                         let Some((exchange, ended)) = exchanges.open(id, caller.clone()) else {
                             continue;
                         };
@@ -153,6 +160,7 @@ impl Server {
                         }
                     }
                     Ask::Took { count } => exchanges.note_taken(id, count),
+                    Ask::Decline => exchanges.note_declined(id),
                     Ask::End { has_reached_client } => exchanges.end(id, has_reached_client),
                 }
             }

@@ -1,4 +1,4 @@
-//! The wallets that the operator has blocked, and the transactions that undone blocks had refused.
+//! The wallets that the operator has blocked, and the transactions that undone blocks had refused or reverted.
 //!
 //! They are the storage of one account, so the state root covers them, and checkpoints, rewinds and
 //! past state need nothing new. Only an amendment writes there, before its block's first transaction.
@@ -17,7 +17,7 @@ use alloy_primitives::{
     Address, U256, address,
     map::{AddressMap, B256Set},
 };
-use kestrel_protocol::{Amendment, Changes, TxHash};
+use kestrel_protocol::{Amendment, Changes, TxHash, undone::as_reverted};
 use revm::context::JournalEntry;
 use smallvec::SmallVec;
 
@@ -67,6 +67,11 @@ impl Index {
     #[inline]
     pub fn was_refused(&self, hash: &TxHash) -> bool {
         self.refused.contains(hash)
+    }
+
+    #[inline]
+    pub fn had_reverted(&self, hash: &TxHash) -> bool {
+        self.refused.contains(&as_reverted(*hash))
     }
 
     /// Takes an amendment's lists, and returns the writes that keep the storage the same.

@@ -24,6 +24,7 @@ const RELEASED_PER_MS: Work = MS / 4;
 
 /// The work at which a block is full. Payments fill it at about the same time as its gas. A larger
 /// block gives heavy work nothing, since the budgets below follow the log's time.
+#[inline]
 pub fn block_work(params: &Params) -> Work {
     (2 * params.block_interval_ms.max(2_000) * MS).max(params.limits.block_gas / 2)
 }
@@ -34,6 +35,7 @@ pub(crate) fn longest_wait_ms(params: &Params) -> u64 {
 }
 
 /// The debt from which transactions get only what they brought.
+#[inline]
 fn debt_limit(params: &Params) -> Work {
     params.block_interval_ms * MS / 40
 }
@@ -106,6 +108,7 @@ impl Budgets {
     }
 
     /// Earnings keep for one interval, so they cannot be piled up for a flood.
+    #[inline]
     pub fn earn(&mut self, params: &Params, gas: u64) {
         let most = params.block_interval_ms * (MOST_PER_MS - FREE_PER_MS);
         self.earned = (self.earned + gas / GAS_PER_NS).min(most);
@@ -147,6 +150,7 @@ impl Budgets {
         }
     }
 
+    #[inline]
     pub fn spend(&mut self, params: &Params, funding: Funding, work: Work) {
         self.spent = self.spent.wrapping_add(work.saturating_sub(funding.brought()));
         if funding == Funding::Released {

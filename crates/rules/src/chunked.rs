@@ -27,12 +27,17 @@ impl<T: Clone> Chunked<T> {
         self.len() == 0
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, item: T) {
         self.tail.push(item);
         if self.tail.len() == CHUNK {
-            self.full.push(std::mem::replace(&mut self.tail, Vec::with_capacity(CHUNK)).into());
+            self.start_chunk();
         }
+    }
+
+    #[cold]
+    fn start_chunk(&mut self) {
+        self.full.push(std::mem::replace(&mut self.tail, Vec::with_capacity(CHUNK)).into());
     }
 
     pub fn pop(&mut self) -> Option<T> {
@@ -56,6 +61,13 @@ impl<T: Clone> Chunked<T> {
         }
     }
 
+    /// As a slice's.
+    pub fn partition_point(&self, passes: impl Fn(&T) -> bool) -> usize {
+        let full = self.full.partition_point(|chunk| passes(&chunk[CHUNK - 1]));
+        full * CHUNK + self.full.get(full).map_or(&self.tail, |chunk| chunk).partition_point(passes)
+    }
+
+    #[inline]
     pub fn last(&self) -> Option<&T> {
         self.tail.last().or_else(|| self.full.last()?.last())
     }
@@ -96,6 +108,9 @@ mod tests {
             model.truncate(cut);
             assert_eq!((list.len(), list.last()), (model.len(), model.last()));
             assert!(lens.iter().all(|index| list.get(*index) == model.get(*index)));
+            assert!(
+                lens.iter().all(|at| list.partition_point(|it| it < at) == *at.min(&list.len()))
+            );
             assert_eq!(list.pop(), model.pop());
             assert_eq!(list.into_vec(), model);
             assert!(shared.iter().copied().eq(0..grown));

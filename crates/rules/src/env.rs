@@ -32,6 +32,7 @@ impl BlockEnv {
         fork.is_active_in(self.version)
     }
 
+    #[inline]
     pub fn base_fee(&self) -> u64 {
         if self.has(Fork::BaseFee) { BASE_FEE } else { 0 }
     }

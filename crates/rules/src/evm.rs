@@ -69,6 +69,7 @@ pub(crate) fn intrinsic_gas(tx: &TxEnvelope) -> u64 {
 }
 
 /// What a transaction with no authorization pays for, if its code spent and earned back so much.
+#[inline]
 pub fn gas_used(initial: InitialAndFloorGas, spent: u64, refund: u64) -> u64 {
     let spent = initial.initial_total_gas() + spent;
     (spent - refund.min(spent / GAS.max_refund_quotient())).max(initial.floor_gas())

@@ -2,6 +2,7 @@
 
 mod deadlines;
 mod order;
+mod plain;
 mod rewind;
 mod transactions;
 mod waiting;
@@ -103,8 +104,10 @@ pub struct Execution<E: Executor> {
     unanswered: Option<Ran>,
     /// The block's work at which the present run starts no further transaction.
     pause_at: Work,
-    /// One for each step begun.
+    /// One for each step begun, but only one for a run of [plain] steps.
     step_marks: Chunked<Mark>,
+    /// The executor's, before each plain step.
+    plain_savepoints: Chunked<usize>,
     /// One for each of the body's entries.
     asked: Vec<Asked>,
     /// The last is being followed. Those before it are for rewinds.
@@ -144,6 +147,7 @@ pub(crate) struct Used {
 
 impl Used {
     /// Whether the largest transaction allowed might not fit.
+    #[inline]
     pub fn fills(&self, limits: &Limits) -> bool {
         self.gas + limits.tx_gas > limits.block_gas
             || self.bytes + u64::from(limits.tx_bytes) > limits.block_bytes
@@ -185,6 +189,7 @@ impl<E: Executor> Execution<E> {
             pause_at: Work::MAX,
             unanswered: None,
             step_marks: Chunked::default(),
+            plain_savepoints: Chunked::default(),
             asked: Vec::new(),
             kept_orders: vec![KeptOrder::new(
                 parent.cross_block.kept_order.clone().unwrap_or_default(),
@@ -241,6 +246,7 @@ impl<E: Executor> Execution<E> {
         // A block always takes its first record.
         let least = usize::from(self.end() == self.start.position);
         let own = steps.partition_point(|step| step.timestamp_ms() < end_ms).max(least);
+        let mut is_in_run = false;
         for index in 0..most {
             if index == own {
                 self.progress.phase = Phase::PastEnd;
@@ -253,7 +259,10 @@ impl<E: Executor> Execution<E> {
             if let Some(Step::Tx(soon)) = steps.get(index + PREFETCH_STEPS) {
                 self.cross_block.tombstones.prefetch(soon.sender);
             }
-            self.step(steps[index], answers)?;
+            is_in_run = self.include_if_plain(steps[index], is_in_run);
+            if !is_in_run {
+                self.step(steps[index], answers)?;
+            }
         }
         Ok(())
     }
@@ -284,6 +293,7 @@ impl<E: Executor> Execution<E> {
     }
 
     /// Executes the step at [`Execution::end`], from wherever it stopped before.
+    #[inline(never)]
     fn step(&mut self, step: &Step, answers: &mut Answers) -> Result<(), Stop> {
         if self.progress.phase == Phase::NotBegun {
             self.begin(step);

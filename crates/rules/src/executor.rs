@@ -8,7 +8,7 @@ use revm::state::Account;
 
 use crate::blocked::Parties;
 use crate::meter::{self, Work};
-use crate::{AccountView, BlockEnv, Step, Tx, validate};
+use crate::{AccountView, BlockEnv, Step, Tx, validate, words};
 
 /// One block's state, on which transactions run as Ethereum would run them. It decides no rule of
 /// this chain, and any two executors give the same results.
@@ -21,6 +21,11 @@ pub trait Executor {
 
     fn account(&self, address: Address) -> AccountView;
 
+    /// The nonce that `tx` needs. For the step that was announced last, that may be quicker to find.
+    fn next_nonce(&self, tx: &Tx) -> u64 {
+        self.account(tx.sender).nonce
+    }
+
     /// Runs a transaction that has its sender's next nonce. Nothing of it shows in the state until
     /// [`Executor::commit`], so one that is refused, or waits for an answer, has nothing to undo.
     ///
@@ -31,6 +36,17 @@ pub trait Executor {
     /// the transaction is still running. The caller then asks again, unless it rolls back first.
     fn execute_long(&mut self, tx: &Tx, limit: Work) -> Option<Result<Executed, NotExecuted>> {
         Some(self.execute(tx, limit))
+    }
+
+    /// Whether [`Executor::execute_plain`] is worth asking.
+    fn has_plans(&self) -> bool {
+        false
+    }
+
+    /// [`Executor::execute`] for the step that was announced last, if that is quick, it has its sender's
+    /// next nonce, and its result is [plain](Executed::is_plain). It may give `None` for any reason.
+    fn execute_plain(&mut self, _tx: &Tx) -> Option<Plain> {
+        None
     }
 
     /// Makes the writes of the transaction that was executed last, with no other write since.
@@ -95,8 +111,39 @@ pub struct Executed {
     pub(crate) parties: Parties,
 }
 
+/// All that the rules need of a [plain](Executed::is_plain) result.
+pub struct Plain {
+    pub success: bool,
+    pub gas_used: u64,
+    pub work: Work,
+    pub logs: Vec<Log>,
+    /// The one account besides its sender whose coin it moved.
+    pub payee: Option<Address>,
+}
+
 impl Executed {
+    /// Whether it made no leg, conserved cash, and spent no nonce but its own.
+    pub fn is_plain(&self, base_fee: u64) -> bool {
+        self.logs.iter().all(|log| log.address != gateway::ADDRESS)
+            && self.conserves_cash(base_fee, &[])
+            && self.authorities.is_empty()
+            && !self.spent_further_nonces
+    }
+
+    /// For one that [is plain](Self::is_plain). `None` if it moved the coin of several.
+    #[inline(always)]
+    pub fn into_plain(self) -> Option<Plain> {
+        let Self { success, gas_used, work, logs, parties, .. } = self;
+        let payee = match parties[..] {
+            [] => None,
+            [payee] => Some(payee),
+            _ => return None,
+        };
+        Some(Plain { success, gas_used, work, logs, payee })
+    }
+
     /// A payment between two accounts with no code. The caller records each balance that it changed.
+    #[inline(always)]
     pub fn payment(to: Address, value: U256, creates_account: bool) -> Self {
         let work = meter::payment(creates_account);
         let parties = if value.is_zero() { Parties::new() } else { Parties::from_buf([to]) };
@@ -105,9 +152,10 @@ impl Executed {
 
     /// Another run of the same instructions, which spent no nonce but its own. The caller records each
     /// balance that it changed.
+    #[inline(always)]
     pub fn again(&self, gas_used: u64, logs: Vec<Log>) -> Self {
         let Self { success, work, storage_gas, .. } = *self;
-        let parties = self.parties.clone();
+        let parties = Parties::from_slice(&self.parties);
         Self { success, gas_used, work, storage_gas, logs, parties, ..Self::default() }
     }
 
@@ -116,6 +164,16 @@ impl Executed {
         let (success, gas_used) = (result.is_success(), result.tx_gas_used());
         let logs = if success { result.into_logs() } else { Vec::new() };
         Self { success, gas_used, work, logs, ..Self::default() }
+    }
+
+    /// [`Self::record_balance`] for an account that has paid and received so much.
+    #[inline(always)]
+    pub fn record_coin(&mut self, address: Address, paid: u128, received: u128) {
+        let gain = words::wrapping_sub(words::word(received), words::word(paid));
+        self.total_gain = words::wrapping_add(self.total_gain, gain);
+        if address == gateway::ADDRESS {
+            self.gateway_gain = words::wrapping_add(self.gateway_gain, gain);
+        }
     }
 
     pub fn record_balance(&mut self, address: Address, before: U256, after: U256) {
@@ -171,5 +229,25 @@ impl Executed {
         });
         let burnt = U256::from(u128::from(base_fee) * u128::from(self.gas_used));
         self.total_gain.wrapping_add(burnt).is_zero() && self.gateway_gain == by_legs
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_result_is_plain_only_with_no_leg_no_lost_cash_and_no_other_nonce() {
+        let with = |change: fn(&mut Executed)| {
+            let mut executed = Executed::payment(Address::ZERO, U256::ONE, false);
+            executed.record_coin(Address::ZERO, 7 * u128::from(executed.gas_used), 0);
+            change(&mut executed);
+            executed.is_plain(7)
+        };
+        assert!(with(|it| it.logs.push(Log::default())));
+        assert!(!with(|it| it.logs.push(Log { address: gateway::ADDRESS, ..Log::default() })));
+        assert!(!with(|it| it.record_coin(Address::ZERO, 1, 0)));
+        assert!(!with(|it| it.authorities.push((Address::ZERO, 0))));
+        assert!(!with(|it| it.spent_further_nonces = true));
     }
 }

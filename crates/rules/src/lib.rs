@@ -42,13 +42,14 @@ mod tx;
 pub mod v1;
 pub mod validate;
 mod view;
+pub mod words;
 
 pub use budgets::block_work;
 pub use chunked::{CHUNK, Chunked};
 pub use cross_block::{CrossBlockState, PriceFloor, TombstoneChanges};
 pub use env::{Ancestors, BlockEnv, block_timestamp, next_cut_ms};
 pub use execution::{Answers, Boundary, Execution, Parent, Stop};
-pub use executor::{Executed, Executor, NotExecuted};
+pub use executor::{Executed, Executor, NotExecuted, Plain};
 pub use kestrel_protocol::Fork;
 pub use outcome::{Body, Outcome, Receipt, Refusal, refusals_root};
 pub use serial::Serial;

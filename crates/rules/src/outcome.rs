@@ -86,6 +86,7 @@ pub struct Body {
 }
 
 impl Body {
+    #[inline]
     pub fn gas_used(&self) -> u64 {
         self.receipts.last().map_or(0, |receipt| receipt.cumulative_gas_used)
     }
@@ -112,20 +113,36 @@ pub struct Outcome {
 }
 
 impl Outcome {
-    /// The manifest of a block past version 1.
-    pub fn manifest(&self, parent: &Manifest) -> ManifestV2 {
+    /// The manifest of a block past version 1. Four of its parts take long, and every wallet waits for the
+    /// lead builder's. So `run_all` may make those on threads of its own.
+    pub fn manifest(
+        &self,
+        parent: &Manifest,
+        run_all: impl FnOnce([&mut (dyn FnMut() + Send); 4]),
+    ) -> ManifestV2 {
         debug_assert!(self.env.has(Fork::HoldList) && self.env.version <= VERSION);
+        let (parent_log, parent_hashes) =
+            parent.v2().map_or((B256::ZERO, B256::ZERO), |parent| (parent.log, parent.hashes));
+        let (mut hashes, mut rest, mut accepted, mut log) = (None, None, None, None);
+        run_all([
+            &mut || hashes = Some(self.hashes(parent_hashes)),
+            &mut || rest = Some(self.rest_of_manifest(parent)),
+            &mut || accepted = Some(self.acceptance_digest()),
+            &mut || log = Some(self.log_hash(parent_log)),
+        ]);
+        let all = || Some(ManifestV2 { hashes: hashes?, accepted: accepted?, log: log?, ..rest? });
+        all().expect("each part has been made")
+    }
+
+    fn rest_of_manifest(&self, parent: &Manifest) -> ManifestV2 {
         let mut manifest = ManifestV2 {
             version: self.env.version,
             end: self.end.position,
             voids: self.body.voids.clone(),
             holds: parent.holds(),
-            log: self.log_hash(parent.v2().map_or(B256::ZERO, |parent| parent.log)),
             refusals: refusals_root(&self.body.refusals),
             carried: self.cross_block.digest(&self.env),
             unpaid_fees: self.end.unpaid_fees,
-            hashes: self.hashes(parent.v2().map_or(B256::ZERO, |parent| parent.hashes)),
-            accepted: self.acceptance_digest(),
             ..ManifestV2::default()
         };
         for (question, answer) in &self.body.entries {

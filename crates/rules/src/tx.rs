@@ -91,6 +91,7 @@ impl Step {
         }
     }
 
+    #[inline]
     pub fn timestamp_ms(&self) -> u64 {
         match self {
             Self::Tx(tx) => tx.timestamp_ms,
@@ -100,6 +101,7 @@ impl Step {
         }
     }
 
+    #[inline]
     pub fn tx(&self) -> Option<&Arc<Tx>> {
         if let Self::Tx(tx) = self { Some(tx) } else { None }
     }
@@ -110,6 +112,7 @@ impl Step {
     }
 
     /// What the manifest's hash of the log covers. Only a transaction has a hash and a sender.
+    #[inline]
     pub(crate) fn summary(&self) -> Summary {
         let mut summary = [0; size_of::<Summary>()];
         summary[..8].copy_from_slice(&self.timestamp_ms().to_be_bytes());

@@ -16,9 +16,8 @@ pub type Account = alloy_trie::TrieAccount;
 
 /// The RLP of a storage root and a code hash. A nonce and a balance always take less.
 const HASHES_BYTES: usize = 66;
-const WALLETS_HASHES: [u8; HASHES_BYTES] = hashes(&EMPTY_ROOT_HASH, &KECCAK256_EMPTY);
+pub(crate) const WALLETS_HASHES: [u8; HASHES_BYTES] = hashes(&EMPTY_ROOT_HASH, &KECCAK256_EMPTY);
 
-/// One account's storage. Holding it spares the account lookup on each read.
 #[derive(Clone, Default)]
 pub struct Storage(pub(crate) Trie);
 
@@ -27,7 +26,6 @@ impl Storage {
         self.0.get(&slot_key(slot), unpack_slot)
     }
 
-    /// [`Storage::get`] for many slots, at a fraction of the cost for each.
     pub fn get_each(&self, slots: &[U256]) -> Vec<U256> {
         self.0.get_each(&keccak_each(slots.iter().map(U256::to_be_bytes::<32>)), unpack_slot)
     }
@@ -36,7 +34,6 @@ impl Storage {
         self.0.root()
     }
 
-    /// The RLP nodes from the storage root toward `slot`, which prove its value or its absence.
     pub fn proof(&self, slot: &U256) -> Vec<Bytes> {
         self.0.proof(Kind::Plain, &slot_key(slot))
     }
@@ -103,13 +100,19 @@ pub(crate) fn unpack(mut packed: &[u8]) -> Option<Account> {
 pub(crate) fn encode_leaf(path: &Path, packed: &[u8], out: &mut Vec<u8>) {
     let is_wallet = packed.len() < HASHES_BYTES;
     let fields = (packed.len() + if is_wallet { HASHES_BYTES } else { 0 }) as u8;
-    // The list, and so the string that holds it, is always between 56 and 255 bytes long.
     path.begin_leaf(4 + usize::from(fields), out);
-    out.extend_from_slice(&[EMPTY_STRING_CODE + 56, 2 + fields, EMPTY_LIST_CODE + 56, fields]);
+    out.extend_from_slice(&headers(fields));
     append(packed, out);
     if is_wallet {
         out.extend_from_slice(&WALLETS_HASHES);
     }
+}
+
+/// What comes before an account's `fields` bytes in its leaf. The list, and so the string that holds it,
+/// is always between 56 and 255 bytes long.
+#[inline]
+pub(crate) fn headers(fields: u8) -> [u8; 4] {
+    [EMPTY_STRING_CODE + 56, 2 + fields, EMPTY_LIST_CODE + 56, fields]
 }
 
 #[inline]

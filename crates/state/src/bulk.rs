@@ -14,7 +14,6 @@ use crate::state::{State, Version};
 use crate::trie::{Kind, PARALLEL_CHANGES, order};
 
 impl State {
-    /// The state in which each of `wallets` is a new account holding `balance`.
     #[must_use]
     pub fn with_wallets(&self, wallets: &[Address], balance: U256) -> Self {
         let (keys, mut next) =
@@ -26,8 +25,6 @@ impl State {
         Self(Arc::new(next))
     }
 
-    /// The state in which `contract`, if it exists, has `value` in one more slot for each of `owners`.
-    /// `slots_of` gives the slots of some of them.
     #[must_use]
     pub fn with_slots(
         &self,

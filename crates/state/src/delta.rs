@@ -7,9 +7,8 @@
 mod read;
 mod write;
 
-use std::io;
-
 use alloy_primitives::{B256, Bytes, U256};
+pub use kestrel_reference_state::ReadError;
 use serde::{Deserialize, Serialize};
 
 const MAGIC: [u8; 4] = *b"KSTD";
@@ -19,19 +18,6 @@ const VERSION: u32 = 1;
 const MAX_FRAME_BYTES: usize = 16 << 20;
 /// The first byte of a [`Frame::Accounts`].
 const ACCOUNTS_TAG: u8 = 1;
-
-/// Why a stream did not yield a state.
-#[derive(Debug, thiserror::Error)]
-pub enum ReadError {
-    #[error("cannot read the state: {0}")]
-    Io(#[from] io::Error),
-    #[error("the state is in format version {0}, and this release reads version {VERSION}")]
-    UnknownVersion(u32),
-    #[error("the state is damaged: {0}")]
-    Damaged(&'static str),
-    #[error("the state's root is {found}, not {expected}: it is damaged, or follows another base")]
-    WrongRoot { expected: B256, found: B256 },
-}
 
 #[derive(Serialize, Deserialize)]
 enum Frame {

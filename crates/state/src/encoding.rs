@@ -26,11 +26,16 @@ pub(crate) fn shared_nibbles(a: &[u8], b: &[u8]) -> usize {
     }
 }
 
+const SHORT_RUN: usize = 12;
+
 /// Splits sorted items into the runs that lie under each of a branch's slots.
 pub(crate) fn runs<T>(mut items: &[T], nibble: impl Fn(&T) -> usize) -> impl Iterator<Item = &[T]> {
     std::iter::from_fn(move || {
         let slot = nibble(items.first()?);
-        items.split_off(..items.partition_point(|item| nibble(item) == slot))
+        // Most runs are short, and a search of the rest would miss the cache at each step.
+        let is_own = |item: &T| nibble(item) == slot;
+        let short = items.iter().take(SHORT_RUN).position(|item| !is_own(item));
+        items.split_off(..short.unwrap_or_else(|| items.partition_point(is_own)))
     })
 }
 
@@ -45,8 +50,8 @@ pub(crate) struct Reference {
     length: u8,
 }
 
-const HASH_CODE: u8 = EMPTY_STRING_CODE + 32;
-const HASH_LENGTH: u8 = 33;
+pub(crate) const HASH_CODE: u8 = EMPTY_STRING_CODE + 32;
+pub(crate) const HASH_LENGTH: u8 = 33;
 
 impl Reference {
     /// Stands for no node, or one that is yet to be hashed.
@@ -84,8 +89,18 @@ impl Reference {
         }
     }
 
+    #[inline]
+    pub fn from_parts(bytes: B256, length: u8) -> Self {
+        Self { bytes: bytes.0, length }
+    }
+
+    /// Its hash or its RLP, and what it takes in its parent.
+    pub fn parts(&self) -> (B256, u8) {
+        (self.bytes.into(), self.length)
+    }
+
     #[cold]
-    fn short(rlp: &[u8]) -> Self {
+    pub fn short(rlp: &[u8]) -> Self {
         Self { bytes: B256::right_padding_from(rlp).0, length: rlp.len() as u8 }
     }
 
@@ -166,20 +181,6 @@ impl Path<'_> {
     /// Writes all of that leaf but its value, whose RLP takes `value_bytes`.
     #[inline(always)]
     pub fn begin_leaf(&self, value_bytes: usize, out: &mut Vec<u8>) {
-        let (start, whole_bytes) = (self.nibbles.start, self.nibbles.len() / 2);
-        if let Ok(key) = <&[u8; 32]>::try_from(self.key)
-            && whole_bytes >= 16
-        {
-            // The state's leaves nearly all come here, and copies of fixed sizes are several times quicker.
-            encode_header(EMPTY_LIST_CODE, 2 + whole_bytes + value_bytes, out);
-            let end = out.len() + 2 + whole_bytes;
-            let flags = if start % 2 == 1 { 0x30 | key[start / 2] & 15 } else { 0x20 };
-            let path = room::<34>(0, out);
-            (path[0], path[1]) = (EMPTY_STRING_CODE + 1 + whole_bytes as u8, flags);
-            path[2..18].copy_from_slice(&key[32 - whole_bytes..][..16]);
-            path[whole_bytes - 14..][..16].copy_from_slice(&key[16..]);
-            return out.truncate(end);
-        }
         encode_header(EMPTY_LIST_CODE, self.length() + value_bytes, out);
         let mut rest = self.encode_flags(0x20, out);
         out.extend_from_slice(&self.key[rest.next().map_or(self.key.len(), |at| at / 2)..]);
@@ -233,29 +234,6 @@ pub(crate) fn encode_branch<'a>(
     encode_string(value, out);
 }
 
-/// [`encode_branch`] for `count` children that are all hashes, and no value.
-#[inline(always)]
-pub(crate) fn encode_hashes(
-    count: usize,
-    children: impl Iterator<Item = (usize, B256)>,
-    out: &mut Vec<u8>,
-) {
-    let length = 17 + 32 * count;
-    encode_header(EMPTY_LIST_CODE, length, out);
-    let mut next = 0;
-    for (slot, hash) in children {
-        let end = out.len() + slot - next + 33;
-        let child = &mut room::<48>(EMPTY_STRING_CODE, out)[(slot - next) & 15..];
-        child[0] = HASH_CODE;
-        child[1..33].copy_from_slice(&hash.0);
-        out.truncate(end);
-        next = slot + 1;
-    }
-    let end = out.len() + 17 - next;
-    room::<17>(EMPTY_STRING_CODE, out);
-    out.truncate(end);
-}
-
 /// alloy's encoders write through a trait object, which cost more than hashing the node.
 #[inline(always)]
 fn encode_header(code: u8, len: usize, out: &mut Vec<u8>) {
@@ -287,7 +265,7 @@ pub(crate) fn append(bytes: &[u8], out: &mut Vec<u8>) {
 
 /// Appends `N` of `filler`, to be written over.
 #[inline(always)]
-pub(crate) fn room<const N: usize>(filler: u8, out: &mut Vec<u8>) -> &mut [u8; N] {
+fn room<const N: usize>(filler: u8, out: &mut Vec<u8>) -> &mut [u8; N] {
     out.extend_from_slice(&[filler; N]);
     out.last_chunk_mut().expect("it was just added")
 }

@@ -7,6 +7,7 @@
 //!   50 bytes a leaf and is freed once no state needs it.
 //! - A state is hashed when it is made, so [`State::root`] is a read.
 //! - A root depends only on contents, never on the order of changes or the number of threads.
+//! - After [`use_reference`], a state is the copy-on-write trie of `kestrel-reference-state` instead.
 //!
 //! # Crash recovery
 //!
@@ -16,8 +17,8 @@
 mod account;
 mod bulk;
 mod delta;
+mod either;
 mod encoding;
-mod in_order;
 mod ordered;
 mod reaper;
 mod span;
@@ -27,12 +28,12 @@ mod trie;
 mod vectors;
 mod writing;
 
-pub use account::{Account, Storage};
+pub use account::Account;
 pub use delta::ReadError;
+pub use either::{State, Storage, use_reference};
 pub use kestrel_crypto::prefetch;
 pub use kestrel_protocol::{AccountChange, Changes};
 pub use ordered::{RUN, RunHasher, RunRoot, ordered_root, ordered_root_around, sorted_root};
 pub use reaper::free_later;
 pub use span::{SPAN_BYTES, Span};
-pub use state::State;
 pub use writing::Side;

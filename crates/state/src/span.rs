@@ -41,7 +41,6 @@ impl Span {
 }
 
 impl State {
-    /// Cuts the whole state into spans of about [`SPAN_BYTES`]. It reads hardly any leaves.
     pub fn spans(&self) -> Vec<Span> {
         let (mut starts, mut bytes) = (vec![Point::default()], 0);
         let mut add = |account: &B256, slot: &B256, more: usize| {

@@ -1,4 +1,4 @@
-//! The world state.
+//! The world state on the trie that is updated in place. [`crate::State`] describes its methods.
 
 use std::sync::Arc;
 
@@ -10,8 +10,6 @@ use crate::account::{self, Account, Storage};
 use crate::reaper;
 use crate::trie::{Kind, Mode, Trie};
 
-/// Every account, slot and piece of code at one moment. Cloning copies a pointer, and dropping
-/// the last clone frees its memory in the background. The default is the empty state.
 #[derive(Clone, Default)]
 pub struct State(pub(crate) Arc<Version>);
 
@@ -52,36 +50,25 @@ impl State {
         self.0.accounts.get(&keccak256(address), account::unpack)
     }
 
-    /// Many accounts' nonces, balances and code hashes, at a fraction of [`State::account`]'s cost.
     pub fn wallets(&self, addresses: &[Address]) -> Vec<Option<(u64, U256, B256)>> {
         let read =
             |packed: &[u8]| account::unpack(packed).map(|it| (it.nonce, it.balance, it.code_hash));
         self.0.accounts.get_each(&keccak_each(addresses), read)
     }
 
-    /// A slot's value, which is zero if the slot or the account does not exist.
     pub fn storage(&self, address: &Address, slot: &U256) -> U256 {
         self.0.storage(&keccak256(address)).map_or(U256::ZERO, |storage| storage.get(slot))
     }
 
-    /// An account's whole storage, for many reads or a proof. It is empty if there is no account.
     pub fn storage_of(&self, address: &Address) -> Storage {
         self.0.storage(&keccak256(address)).cloned().unwrap_or_default()
     }
 
-    /// The code with this hash. The hash of no code gives empty bytes.
     pub fn code(&self, hash: &B256) -> Option<Bytes> {
         if *hash == KECCAK256_EMPTY { Some(Bytes::new()) } else { self.0.code.get(hash).cloned() }
     }
 
-    /// The RLP nodes from the root toward `address`, which prove its account or its absence.
     pub fn account_proof(&self, address: &Address) -> Vec<Bytes> {
         self.0.accounts.proof(Kind::Accounts, &keccak256(address))
-    }
-}
-
-impl std::fmt::Debug for State {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_tuple("State").field(&self.root()).finish()
     }
 }

@@ -8,8 +8,10 @@
 //! | `undo` | what one update replaced in one shard |
 //! | `node` | a shard's pages of leaves, and the hashes that are kept above them |
 //! | `hashing` | references and proofs |
+//! | `batch` | encodes nodes, and hashes them together |
 //! | `leaves` | leaves as bytes, and ranges of keys |
 
+mod batch;
 mod hashing;
 mod leaves;
 mod node;

@@ -53,13 +53,6 @@ pub enum Side {
 }
 
 impl State {
-    /// The state after `changes`. A large batch is spread over rayon's threads.
-    ///
-    /// It writes the one copy that this state shares with its relatives. If that has moved on, it first
-    /// takes back what was written since, in the shards that it touches. So a rewind costs what it undoes,
-    /// and two lines of states that both go on would undo each other at every step: put one [aside](Self::aside).
-    ///
-    /// An account exists until it is deleted, however empty: EIP-161 is the caller's rule.
     #[must_use]
     pub fn apply(&self, changes: &Changes) -> Self {
         let accounts = by_key(&changes.accounts, |(address, _)| address, |(_, it)| Change::of(it));
@@ -69,7 +62,6 @@ impl State {
         Self(Arc::new(next))
     }
 
-    /// The same state, whose descendants never write the copy that it shares.
     #[must_use]
     pub fn aside(&self, side: Side) -> Self {
         static OWNERS: AtomicU64 = AtomicU64::new(1);

@@ -20,6 +20,21 @@ use crate::node::Shared;
 const FILE: &str = "participant.keys";
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
+fn show(node: &Node, participant: &Participant, ring: &KeyRing) {
+    node.health.set("keys", Vec::from_iter(ring.keys.iter().map(SecretKey::public)));
+    node.health.set("newestKey", ring.keys.last().map(SecretKey::public));
+    node.health.set("issuedKey", participant.key.as_ref().map(SecretKey::public));
+}
+
+/// For a node that has an alarm. A forced ledger gives verifiers one, and its review asks them for their keys.
+pub fn show_keys(node: &Node) {
+    let Some(participant) = &node.secrets.participant else { return };
+    match KeyRing::load(&node.keys_dir, participant, &node.genesis) {
+        Ok(ring) => show(node, participant, &ring),
+        Err(error) => tracing::warn!(%error, "cannot read the participant's keys"),
+    }
+}
+
 /// Has the verifier sign with whichever of the participant's keys Harrowgate names. The result is false
 /// until Harrowgate has answered, and whenever it names a key that this node lacks.
 pub fn follow(
@@ -28,9 +43,7 @@ pub fn follow(
     ring: KeyRing,
     shared: Arc<Shared>,
 ) -> watch::Receiver<bool> {
-    node.health.set("keys", Vec::from_iter(ring.keys.iter().map(SecretKey::public)));
-    node.health.set("newestKey", ring.keys.last().map(SecretKey::public));
-    node.health.set("issuedKey", participant.key.as_ref().map(SecretKey::public));
+    show(node, &participant, &ring);
     let (can_confirm, result) = watch::channel(false);
     let (ledger, health) = (node.net.group(Role::Ledger), node.health.clone());
     node.net.spawn(async move {

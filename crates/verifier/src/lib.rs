@@ -30,7 +30,7 @@ mod twin;
 mod verifier;
 
 pub use alarm::{false_block, keep_mandate_suspended, suspend_mandate};
-pub use keys::KeyRing;
+pub use keys::{KeyRing, show_keys};
 pub use node::run;
 pub use reports::{Report, Reporter};
 pub use seals::{SealRecorder, seal_of};

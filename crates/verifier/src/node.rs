@@ -79,6 +79,8 @@ impl Shared {
             let answer = self.verifier.read().confirm(&call);
             let may_come = matches!(answer, Err(Unconfirmed::Unknown)) && !self.is_standing_by();
             if !may_come || timeout_at(deadline, seals.changed()).await.is_err() {
+                let (hash, is_given) = (call.block, answer.is_ok());
+                tracing::debug!(target: "kestrel::blocks", %hash, is_given, "confirmed");
                 return answer;
             }
         }
@@ -98,7 +100,7 @@ impl Shared {
 pub async fn run(node: Node) -> anyhow::Result<()> {
     let participant = node.secrets.participant.clone().context("a verifier needs a participant")?;
     if node.is_reference {
-        kestrel_crypto::use_only_libraries();
+        kestrel_chain::use_only_reference_code();
     }
     node.health.set("reference", node.is_reference.then_some(true));
     metrics::gauge!("kestrel_verifier_reference").set(u8::from(node.is_reference));
@@ -184,6 +186,7 @@ async fn derive(
     Follower { head, mut inputs, checkpoints, .. }: Follower,
     has_key: watch::Receiver<bool>,
 ) -> anyhow::Result<()> {
+    anyhow::ensure!(head.state.is_reference() || !node.is_reference, "it has the wrong trie");
     let executor = if node.is_reference { ExecutorKind::Reference } else { ExecutorKind::Fast };
     let mut chain = Chain::with(head, ChainOptions { executor, keeps_receipts: false });
     inputs.watch_seals(&mut chain);

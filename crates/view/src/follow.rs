@@ -12,3 +12,4 @@ mod stranding;
 pub mod syncing;
 pub mod tracker;
 pub mod turn;
+pub mod vouching;

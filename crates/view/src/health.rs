@@ -91,8 +91,9 @@ impl OutageBacklog {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, strum::IntoStaticStr)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum WaitingFor {
     Transactions,
     Cut,
@@ -117,8 +118,7 @@ impl Reading {
     }
 
     pub fn is_stalled(&self, params: &Params) -> bool {
-        let timeout = Duration::from_millis(params.floor_ms()) + STALL_MARGIN;
-        !self.harrowgate_reachable || !self.log_reachable || self.stalled_for > timeout
+        !self.harrowgate_reachable || !self.log_reachable || self.stalled_for > stall_after(params)
     }
 
     /// The transactions that wait on late builders or verifiers.
@@ -138,6 +138,11 @@ impl Reading {
         }
         (self.overdue(params).share() > 2.0).then_some("blocks are being finished too slowly")
     }
+}
+
+/// How long the head may stand still before the chain counts as stalled.
+pub fn stall_after(params: &Params) -> Duration {
+    Duration::from_millis(params.floor_ms()) + STALL_MARGIN
 }
 
 fn long_block(params: &Params) -> Duration {

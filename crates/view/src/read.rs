@@ -21,4 +21,5 @@ pub mod reach;
 pub mod shown;
 mod slots;
 pub mod statuses;
+mod table;
 pub mod view;

@@ -41,6 +41,8 @@ pub enum Abuse {
     HeavyCalls,
     /// HTTP/2 requests for large replies, which are cancelled
     CancelledReplies,
+    /// On a private chain, a new token with each call, of which half are false
+    FreshTokens,
     /// One bank's allocations, created as fast as it can
     ManyAllocations,
     /// The slowest operation for its gas, in transactions that are then refused

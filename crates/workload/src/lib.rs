@@ -1,4 +1,4 @@
-//! The workload format: what wallets and banks do, and what fails when. See `docs/workloads.md`.
+//! The workload format: what wallets and banks do, and what fails when. See `docs/bench.md`.
 
 mod fault;
 mod flood;

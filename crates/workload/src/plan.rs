@@ -9,7 +9,7 @@ use std::{
 use toml::Value;
 
 use super::{
-    Abuse, BurstKind, Fault, HeavyFlood, Load, Maintenance, Sites, StockWallets,
+    Abuse, BurstKind, CallKind, Fault, HeavyFlood, Load, Maintenance, Sites, StockWallets,
     section::{
         ANY_TIME, Flag, Integer, KeyError, Kind, List, Name, Parsed, Range, SOME_TIME, Section,
         ZIPF,
@@ -54,6 +54,8 @@ pub struct System {
     pub confirmers: u32,
     /// The chain's limit on the time from acceptance to commit. Zero is none.
     pub settle_within: Duration,
+    /// Whether each wallet sees only its own business, and so needs a token.
+    pub private: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -173,6 +175,15 @@ impl Workload {
             let problem = format!("adds up to over {MAX_ARRIVALS} transactions or edits");
             return Err(keys.error("phase", problem));
         }
+        let pays_in_bulk = |load: &Load| {
+            let is_payout = |it: &(CallKind, f64)| it.0 == CallKind::Payout && it.1 > 0.0;
+            load.contract_share > 0.0 && load.contract_mix.0.iter().any(is_payout)
+        };
+        if workload.system.private && workload.phases.iter().any(|it| pays_in_bulk(&it.load)) {
+            let problem =
+                "is private, where no wallet may make a payout; leave that out of contract_mix";
+            return Err(keys.error("system", problem));
+        }
         for (index, fault) in workload.faults.iter().enumerate() {
             if workload.faults[..index].iter().any(|earlier| earlier.clashes_with(fault)) {
                 let problem = format!("has two of \"{}\" on one role at once", fault.action);
@@ -205,6 +216,7 @@ impl System {
             proof: keys.get("proof_s", Range(ANY_TIME), proof..=proof)?,
             confirmers: keys.get("confirmers", Integer(1..=1000), 40)?,
             settle_within: keys.get("settle_within_s", ANY_TIME, Duration::ZERO)?,
+            private: keys.get("private", Flag, false)?,
         };
         keys.finish(system)
     }

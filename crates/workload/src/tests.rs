@@ -83,6 +83,7 @@ fn each_mistake_names_its_key() {
         ("[population]\nwallets = 1.5", "population.wallets"),
         ("[load]\nleg_share = nan", "load.leg_share"),
         ("[load]\ncontract_share = 0.5", "load.contract_share"),
+        ("[system]\nprivate = true\n[load]\nerc20_share = 0\ncontract_share = 0.1", "system"),
         ("[load]\nleg_share = 0.6", "load.leg_share"),
         ("[load]\nduration_s = 5", "load.duration_s"),
         ("[load]\nedit_bank = 41", "load.edit_bank"),

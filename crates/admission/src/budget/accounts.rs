@@ -9,7 +9,7 @@ use std::{
 
 use tokio::{sync::oneshot, time::Instant};
 
-use super::{Permit, Shape};
+use super::{Permit, Shape, allowance::BudgetId};
 use crate::{Caller, Client, connections::Connection, usage::Usage};
 
 /// What is held or asked for counts as if it would be held for this long.
@@ -42,6 +42,8 @@ pub struct Waiter {
 pub struct Accounts {
     pub shape: Shape,
     pub succeeded_at: Option<Instant>,
+    /// If the connections count its reserve themselves.
+    id: Option<BudgetId>,
     /// The most that one request has taken.
     largest: usize,
     held: usize,
@@ -121,12 +123,13 @@ impl ClientAccount {
 }
 
 impl Accounts {
-    pub fn new(shape: Shape) -> Self {
+    pub fn new(shape: Shape, id: Option<BudgetId>) -> Self {
         let (clients, with_waiters, succeeded_at, largest) = Default::default();
         let (held, reserved, holders, arrivals) = Default::default();
         Self {
             shape,
             succeeded_at,
+            id,
             largest,
             held,
             reserved,
@@ -156,7 +159,8 @@ impl Accounts {
             && client.is_none_or(|it| it.line.is_empty() && fits(it.held, units, client_share));
         let has_claim = || {
             let own = client.and_then(|it| it.connections.get(&caller.connection.id));
-            own.map_or(0, |it| it.held + it.waiting) + units <= reserve.per_connection
+            self.id.is_none()
+                && own.map_or(0, |it| it.held + it.waiting) + units <= reserve.per_connection
                 && self.reserved + units <= reserve.capacity
                 && client.map_or(0, |it| it.reserved) + units <= reserve.capacity / 2
                 && self.shape.is_light(caller)
@@ -305,10 +309,8 @@ impl Accounts {
         let is_unfair = client.held > 2 * (own.held + units);
         let is_large_batch = capacity < self.shape.capacity;
         let mut hoarders: Vec<_> = (client.connections.values())
-            .filter(|it| it.held > self.shape.reserve.per_connection)
             .filter_map(|it| {
-                let connection = &it.connection;
-                let past_reserve = it.held - self.shape.reserve.per_connection;
+                let (connection, past_reserve) = (&it.connection, self.past_reserve(it)?);
                 let unread_since = connection.unread_since(past_reserve, it.holding_since);
                 let stalled = unread_since.map_or(Duration::ZERO, |since| now - since.min(now));
                 // Batches that took one another's room as they grew would never end.
@@ -347,7 +349,7 @@ impl Accounts {
         };
         let mut holders = Vec::new();
         for client in clients {
-            let large = |it: &&ConnectionAccount| it.held > self.shape.reserve.per_connection;
+            let large = |it: &&ConnectionAccount| self.past_reserve(it).is_some();
             holders.extend(client.connections.values().filter(large).map(|it| {
                 ((it.connection.closing.is_cancelled(), client.held, it.held), &it.connection)
             }));
@@ -359,6 +361,12 @@ impl Accounts {
             connection.close_as_hoarder();
             excess = excess.saturating_sub(held);
         }
+    }
+
+    /// What it holds beyond its connection's part of the reserve, if anything.
+    fn past_reserve(&self, account: &ConnectionAccount) -> Option<usize> {
+        let allowed = self.id.map_or(0, |id| account.connection.allowances.held(id));
+        (account.held + allowed).checked_sub(self.shape.reserve.per_connection).filter(|it| *it > 0)
     }
 
     #[cfg(test)]

@@ -103,7 +103,7 @@ async fn a_budget_keeps_no_account_of_a_caller_that_neither_holds_nor_waits() {
     assert!(budget.try_take(&caller(2), 50).is_err() && budget.claim(&caller(3), 50).is_none());
     assert!(budget.take_from_hoarders(&caller(4), 90, false).is_err());
     drop((waiting(&budget, &caller(5), 100), nothing, full));
-    assert!(budget.0.lock().is_empty());
+    assert!(budget.accounts.lock().is_empty());
 }
 
 #[tokio::test(start_paused = true)]

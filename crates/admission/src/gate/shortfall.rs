@@ -39,6 +39,11 @@ pub struct Shortfall {
 }
 
 impl Shortfall {
+    /// For how long the server has stood still, less what it has made up.
+    pub fn time(&self) -> Duration {
+        Duration::try_from_secs_f64(self.owed / self.usual_per_s).unwrap_or_default().min(LONGEST)
+    }
+
     /// Takes the total that has been served and its recent rate, and returns the units that are owed.
     pub fn update(&mut self, served: u64, per_s: f64, pressure: Pressure, now: Instant) -> usize {
         let (before, at) = self.last.replace((served, now)).unwrap_or((served, now));

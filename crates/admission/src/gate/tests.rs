@@ -22,6 +22,20 @@ const STEPS_PER_S: usize = 100;
 /// The rate of a stage or a caller, at each time in seconds.
 type Plan<'a> = &'a dyn Fn(f64) -> usize;
 
+/// How far away the first stage is. The gate learns the time of one trip, and work takes one or two.
+#[derive(Clone, Copy, Debug)]
+struct Far {
+    trip_ms: u64,
+    trips: u32,
+}
+
+const NEAR: Far = Far { trip_ms: 0, trips: 1 };
+
+/// Both ways in which work can take this long.
+fn taking(ms: u64) -> [Far; 2] {
+    [1, 2].map(|trips| Far { trip_ms: ms / u64::from(trips), trips })
+}
+
 struct Node {
     gate: Gate,
     start: Instant,
@@ -60,9 +74,9 @@ impl Node {
         self.ahead.borrow_mut().fill(DELAY_AHEAD, is_shedding, Instant::now()).room()
     }
 
-    /// The first stage takes at least `distance`.
-    async fn serve(&self, [first, second]: [Plan<'_>; 2], distance: Duration) {
-        let mut credit = [0; 2];
+    async fn serve(&self, [first, second]: [Plan<'_>; 2], Far { trip_ms, trips }: Far) {
+        let (mut credit, trip) = ([0; 2], Duration::from_millis(trip_ms));
+        let distance = trips * trip;
         loop {
             sleep(STEP).await;
             for (credit, per_s) in credit.iter_mut().zip([first, second]) {
@@ -73,7 +87,7 @@ impl Node {
                 .pop_front_if(|(ticket, at)| ticket.units <= credit[0] && at.elapsed() >= distance)
             {
                 (credit[0], arrived) = (credit[0] - ticket.units, arrived + ticket.units as u64);
-                ticket.note_service(distance);
+                ticket.note_service(trip);
                 self.second.borrow_mut().push_back((ticket.units, at));
             }
             while let Some((units, at)) =
@@ -119,12 +133,12 @@ impl Node {
 /// A client, how many connections it takes turns with, and its rate.
 type Sender<'a> = (u8, usize, Plan<'a>);
 
-async fn play(seconds: usize, stages: [Plan<'_>; 2], far_ms: u64, all: &[Sender<'_>]) -> Outcome {
+async fn play(seconds: usize, stages: [Plan<'_>; 2], far: Far, all: &[Sender<'_>]) -> Outcome {
     let (first, second, totals, ahead, served) = Default::default();
     let (gate, start) = (Gate::new(SHAPE), Instant::now());
     let node = Node { gate, start, first, second, totals, ahead, served };
     let shed = tokio::select! {
-        () = node.serve(stages, Duration::from_millis(far_ms)) => unreachable!(),
+        () = node.serve(stages, far) => unreachable!(),
         shed = join_all(all.iter().map(|sender| node.offer(seconds, sender))) => shed,
     };
     Outcome { served: node.served.take(), shed }
@@ -138,7 +152,7 @@ async fn an_overload_of_either_stage_keeps_its_rate_and_a_short_delay_and_ends_a
     for stages in stages {
         for offered in [12_000, 30_000, 100_000] {
             let load = |at| if (5.0..35.0).contains(&at) { offered } else { 6_000 };
-            let outcome = play(45, stages, 0, &[(0, 8, &load)]).await;
+            let outcome = play(45, stages, NEAR, &[(0, 8, &load)]).await;
             let (per_s, longest_s) = (outcome.served_per_s(10.0, 34.0), outcome.longest_s());
             assert!(per_s > 9_500.0 && longest_s < 1.8, "{offered}: {per_s}/s, {longest_s} s");
             assert!((34.0..36.0).contains(outcome.shed[0].last().unwrap()));
@@ -151,7 +165,7 @@ async fn modest_callers_are_never_shed_beside_a_flood_even_at_its_address_and_in
     let stalling = |at| if (10.0..13.0).contains(&at) { 0 } else { 10_000 };
     for connections in [1, 30, 3_000] {
         let all: [Sender; 3] = [(0, connections, &|_| 100_000), (0, 1, &|_| 100), (1, 1, &|_| 500)];
-        let shed = play(30, [&|_| 50_000, &stalling], 0, &all).await.shed;
+        let shed = play(30, [&|_| 50_000, &stalling], NEAR, &all).await.shed;
         assert_eq!(shed.iter().map(Vec::is_empty).collect::<Vec<_>>(), [false, true, true]);
     }
 }
@@ -161,14 +175,16 @@ async fn nothing_is_shed_for_a_sudden_load_an_election_a_distance_or_a_fault_at_
     let stalls =
         |length_s: f64| move |at| if (5.0..5.0 + length_s).contains(&at) { 0 } else { 45_000 };
     let (election, takeover, outage) = (stalls(0.6), stalls(1.2), stalls(15.0));
-    let cases: [([Plan; 2], _, _); 4] = [
-        ([&election, &|_| 45_000], 0, 25_000),
-        ([&|_| 45_000, &takeover], 0, 25_000),
-        ([&|_| 45_000, &|_| 45_000], 400, 25_000),
-        ([&|_| 45_000, &outage], 0, 3_000),
+    let [one_trip, two_trips] = taking(400);
+    let cases: [([Plan; 2], _, _); 5] = [
+        ([&election, &|_| 45_000], NEAR, 25_000),
+        ([&|_| 45_000, &takeover], NEAR, 25_000),
+        ([&|_| 45_000, &|_| 45_000], one_trip, 25_000),
+        ([&|_| 45_000, &|_| 45_000], two_trips, 25_000),
+        ([&|_| 45_000, &outage], NEAR, 3_000),
     ];
-    for (case, (stages, far_ms, per_s)) in cases.into_iter().enumerate() {
-        let shed = play(30, stages, far_ms, &[(0, 8, &|_| per_s)]).await.shed;
+    for (case, (stages, far, per_s)) in cases.into_iter().enumerate() {
+        let shed = play(30, stages, far, &[(0, 8, &|_| per_s)]).await.shed;
         assert_eq!(shed, [[0.0; 0]], "case {case}");
     }
 }
@@ -179,17 +195,47 @@ async fn near_the_highest_rate_nothing_is_shed_when_a_stage_stops_or_crawls_for_
         let hit = |at| if (10.0..10.0 + length_s).contains(&at) { meanwhile } else { 12_500 };
         let cases: [[Plan; 2]; 2] = [[&hit, &|_| 12_500], [&|_| 12_500, &hit]];
         for (stage, stages) in cases.into_iter().enumerate() {
-            let outcome = play(40, stages, 0, &[(0, 8, &|_| 10_000)]).await;
+            let outcome = play(40, stages, NEAR, &[(0, 8, &|_| 10_000)]).await;
             assert_eq!(outcome.shed, [[0.0; 0]], "stage {stage}, for {length_s} s");
         }
     }
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_election_whose_backlog_is_more_than_the_capacity_sheds_nothing() {
+    let hit = |at| if (10.0..11.5).contains(&at) { 0 } else { 100_000 };
+    for far in taking(150) {
+        let outcome = play(20, [&hit, &|_| 100_000], far, &[(0, 8, &|_| 50_000)]).await;
+        assert_eq!(outcome.shed, [[0.0; 0]], "{far:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn shedding_ends_with_its_overload_though_the_log_is_far_away() {
+    let load = |at| if (5.0..10.0).contains(&at) { 100_000 } else { 20_000 };
+    for far in taking(300) {
+        let outcome = play(40, [&|_| 40_000, &|_| 40_000], far, &[(0, 8, &load)]).await;
+        let last = outcome.shed[0].last().unwrap();
+        assert!((9.0..13.0).contains(last), "{far:?}: {last}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_distance_adds_two_trips_to_the_wait_in_an_overload() {
+    let longest_s = async |far| {
+        let mut outcome = play(30, [&|_| 10_000, &|_| 50_000], far, &[(0, 8, &|_| 30_000)]).await;
+        outcome.served.retain(|(at, ..)| *at > 20.0);
+        outcome.longest_s()
+    };
+    let added_s = longest_s(Far { trip_ms: 300, trips: 1 }).await - longest_s(NEAR).await;
+    assert!((0.55..0.65).contains(&added_s), "{added_s} s");
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_overload_that_follows_a_stall_does_not_keep_its_backlog() {
     let hit = |at| if (10.0..12.0).contains(&at) { 0 } else { 12_500 };
     let load = |at| if at < 12.0 { 10_000 } else { 30_000 };
-    let mut outcome = play(50, [&|_| 50_000, &hit], 0, &[(0, 8, &load)]).await;
+    let mut outcome = play(50, [&|_| 50_000, &hit], NEAR, &[(0, 8, &load)]).await;
     assert!(outcome.longest_s() < 3.5, "{} s", outcome.longest_s());
     outcome.served.retain(|(at, ..)| *at > 30.0);
     assert!(outcome.longest_s() < 1.2, "{} s", outcome.longest_s());
@@ -209,7 +255,7 @@ async fn a_request_of_up_to_sixteen_groups_gets_in_whole_or_not_at_all() {
 
 #[tokio::test(start_paused = true)]
 async fn a_first_stage_that_has_stopped_holds_a_bounded_amount_even_at_a_light_load() {
-    let outcome = play(30, [&|_| 0, &|_| 0], 0, &[(0, 8, &|_| 3_000)]).await;
+    let outcome = play(30, [&|_| 0, &|_| 0], NEAR, &[(0, 8, &|_| 3_000)]).await;
     assert!((10.0..15.0).contains(&outcome.shed[0][0]));
 }
 

@@ -91,6 +91,11 @@ impl Window {
         Fill { waiting, limit: limit.saturating_add(owed) }
     }
 
+    /// The service that a recent stall has cost.
+    pub(super) fn owed(&self) -> Duration {
+        self.shortfall.time()
+    }
+
     fn usual_fill(&self, delay: Duration, is_shedding: bool, now: Instant) -> Fill {
         let waiting = self.arrived.saturating_sub(self.served) as usize;
         let standing = self.marks.front().filter(|oldest| now - oldest.at >= STANDING);

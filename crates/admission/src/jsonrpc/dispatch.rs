@@ -44,6 +44,8 @@ pub struct Reply {
     /// See [`Methods::should_repeat`](super::Methods).
     pub should_repeat: bool,
     pub is_stale: bool,
+    /// Its calls were refused for want of a valid [token](super::Viewers).
+    pub lacks_viewer: bool,
 }
 
 /// One request while its calls run.
@@ -90,6 +92,11 @@ impl Server {
         if calls.is_empty() {
             return Reply::default();
         }
+        let viewers = self.service.methods.viewers.as_ref().filter(|_| caller.viewer.is_none());
+        let refusal = refusal.or_else(|| {
+            calls.iter().find_map(|call| viewers?.without_token(call.method.as_deref()?).err())
+        });
+        let lacks_viewer = viewers.is_some() && refusal.is_some();
         let waiting = match (socket, self.service.methods.patience) {
             (Some(socket), _) if !socket.has_room_to_wait() => Waiting::Never,
             (_, Some(patience)) if patience.covers(caller, &calls) => Waiting::Always,
@@ -102,7 +109,7 @@ impl Server {
             batch_began: (calls.len() > 1).then(Instant::now),
             waiting,
             is_on_socket: socket.is_some(),
-            library: Library::of(body),
+            library: Library::of(body, caller.is_native),
             ..Shared::of(caller.clone())
         };
         let (request, effects) = Request::from(shared).gathering_effects();
@@ -120,7 +127,7 @@ impl Server {
         let reply =
             self.reply(caller, write_all(&calls, answers, is_batch), running.made.into_inner());
         effects.take().into_iter().for_each(|effect| effect());
-        Reply { should_repeat, is_stale: request.is_stale(), ..reply }
+        Reply { should_repeat, is_stale: request.is_stale(), lacks_viewer, ..reply }
     }
 
     fn reply(&self, caller: &Caller, mut text: Text, mut made: Made) -> Reply {
@@ -132,8 +139,7 @@ impl Server {
             text: Some(text.into_pieces(made.permits)),
             shared,
             subscriptions: made.subscriptions,
-            should_repeat: false,
-            is_stale: false,
+            ..Reply::default()
         }
     }
 }

@@ -1,17 +1,13 @@
 //! A request over HTTP.
 
-use std::{convert::Infallible, sync::Arc};
+use std::sync::Arc;
 
-use axum::{
-    body::HttpBody,
-    extract::Request,
-    response::{IntoResponse, Response},
-};
+use axum::{body::HttpBody, extract::Request};
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::StreamExt;
 use http::{
     HeaderMap, HeaderName, HeaderValue, Method, StatusCode,
-    header::{AUTHORIZATION, CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE},
+    header::{AUTHORIZATION, CONTENT_ENCODING, CONTENT_TYPE},
 };
 use jsonrpsee::types::{ErrorObjectOwned, error::reject_too_big_request};
 use soketto::handshake::http::is_upgrade_request;
@@ -19,30 +15,52 @@ use soketto::handshake::http::is_upgrade_request;
 use super::{
     ALLOWANCE_BYTES, Server,
     body::{Body, Unread},
-    dispatch::Reply,
+    dispatch,
+    library::is_native,
     shared::{accepts_gzip, gzip},
-    socket, wire,
+    socket,
+    viewers::{self, Unidentified},
+    wire,
 };
-use crate::Caller;
+use crate::{Caller, site::Reply};
 
+const JSON: HeaderValue = HeaderValue::from_static("application/json; charset=utf-8");
 const STALE: HeaderName = HeaderName::from_static("kestrel-stale");
 
-pub async fn serve(server: Arc<Server>, mut caller: Caller, request: Request) -> Response {
+pub async fn serve(server: Arc<Server>, mut caller: Caller, request: Request) -> Reply {
     let tokens = server.service.tokens.as_ref();
     let token = tokens.and_then(|tokens| Some(tokens.hash(bearer_token(request.headers())?)));
     let patience = server.service.methods.patience;
     caller.patient_path = patience.and_then(|it| it.find(request.uri().path()));
+    caller.is_native = is_native(request.headers());
+    let (request, seen) = viewers::identify(&server, &mut caller, request).await;
+    let (lasts, bad_token) = match seen {
+        Ok(lasts) => (lasts, None),
+        Err(Unidentified::Bad(error)) => (None, Some(error)),
+        Err(Unidentified::Busy) => {
+            return Reply::text(StatusCode::TOO_MANY_REQUESTS, "too many new tokens\n");
+        }
+    };
     if is_upgrade_request(&request) {
-        return socket::upgrade(server, caller, token, request);
+        return match bad_token {
+            Some(error) => Reply::new(
+                StatusCode::UNAUTHORIZED,
+                JSON,
+                wire::refusal(error).into_pieces(Vec::new()),
+            ),
+            None => {
+                Box::pin(Reply::of(socket::upgrade(server, caller, token, lasts, request))).await
+            }
+        };
     }
     if request.method() != Method::POST {
-        return (StatusCode::METHOD_NOT_ALLOWED, "use POST, or a WebSocket\n").into_response();
+        return Reply::text(StatusCode::METHOD_NOT_ALLOWED, "use POST, or a WebSocket\n");
     }
     if !is_json(request.headers()) {
         let advice = "set Content-Type: application/json\n";
-        return (StatusCode::UNSUPPORTED_MEDIA_TYPE, advice).into_response();
+        return Reply::text(StatusCode::UNSUPPORTED_MEDIA_TYPE, advice);
     }
-    let refusal = server.identify(&mut caller, token).await;
+    let refusal = server.identify(&mut caller, token).await.or(bad_token);
     let may_zip = accepts_gzip(request.headers());
     server.post(&caller, request.into_body(), refusal, may_zip).await
 }
@@ -54,32 +72,33 @@ impl Server {
         incoming: axum::body::Body,
         refusal: Option<ErrorObjectOwned>,
         may_zip: bool,
-    ) -> Response {
+    ) -> Reply {
         let limit = self.service.limits.request_bytes;
         let announced = incoming.size_hint().lower() as usize;
         let most = self.most_bytes(refusal.is_some());
         let (status, text) = match (Box::pin(self.read(caller, incoming, most)).await, refusal) {
             (Ok(body), refusal) => {
-                let Reply { text, shared, should_repeat, is_stale, .. } =
+                let dispatch::Reply { text, shared, should_repeat, is_stale, lacks_viewer, .. } =
                     self.answer(caller, &body.bytes, refusal, None).await;
                 let text = text.unwrap_or_else(|| vec![Bytes::from_static(b"null")]);
                 let is_zipped = may_zip && !should_repeat && !shared.is_empty();
-                let mut response =
-                    json(if is_zipped { Box::pin(gzip(text, &shared)).await } else { text });
-                let headers = response.headers_mut();
-                headers.extend(
-                    is_zipped.then(|| (CONTENT_ENCODING, HeaderValue::from_static("gzip"))),
-                );
-                headers.extend(is_stale.then(|| (STALE, HeaderValue::from_static("true"))));
-                return (
-                    if should_repeat { StatusCode::TOO_MANY_REQUESTS } else { StatusCode::OK },
-                    response,
-                )
-                    .into_response();
+                let status = match (lacks_viewer, should_repeat) {
+                    (true, _) => StatusCode::UNAUTHORIZED,
+                    (_, true) => StatusCode::TOO_MANY_REQUESTS,
+                    _ => StatusCode::OK,
+                };
+                let text = if is_zipped { Box::pin(gzip(text, &shared)).await } else { text };
+                let mut reply = Reply::new(status, JSON, text);
+                let marks = [(is_zipped, CONTENT_ENCODING, "gzip"), (is_stale, STALE, "true")];
+                for (_, name, value) in marks.into_iter().filter(|(is_due, ..)| *is_due) {
+                    reply.headers.push((name, HeaderValue::from_static(value)));
+                }
+                return reply;
             }
             (Err(Unread::TooLarge), Some(refusal)) if announced <= limit => {
                 let status = match refusal.code() {
                     UNAUTHENTICATED => StatusCode::UNAUTHORIZED,
+                    _ if self.service.methods.viewers.is_some() => StatusCode::UNAUTHORIZED,
                     _ => StatusCode::SERVICE_UNAVAILABLE,
                 };
                 (status, wire::refusal(refusal).into_pieces(Vec::new()))
@@ -95,10 +114,10 @@ impl Server {
                     Unread::TooSlow => StatusCode::REQUEST_TIMEOUT,
                     _ => StatusCode::BAD_REQUEST,
                 };
-                return (status, format!("{why}\n")).into_response();
+                return Reply::text(status, format!("{why}\n"));
             }
         };
-        (status, json(text)).into_response()
+        Reply::new(status, JSON, text)
     }
 
     /// Without a valid token, only enough is read to give each call its error.
@@ -120,7 +139,7 @@ impl Server {
             let chunk = tokio::select! {
                 biased;
                 chunk = chunks.next() => chunk.transpose().or(Err(Unread::Broken))?,
-                why = body.overdue() => return Err(why),
+                why = async { body.overdue().await } => return Err(why),
             };
             let Some(chunk) = chunk else { return Ok(body) };
             body.grow(body.bytes.len() + chunk.len(), most, &self.requests).await?;
@@ -129,21 +148,10 @@ impl Server {
     }
 }
 
-fn json(text: Vec<Bytes>) -> Response {
-    let length = [(CONTENT_LENGTH, text.iter().map(Bytes::len).sum::<usize>())];
-    // A body of one piece says when it ends, which spares HTTP/2 a frame.
-    let body = match <[Bytes; 1]>::try_from(text) {
-        Ok([whole]) => axum::body::Body::from(whole),
-        Err(text) => axum::body::Body::from_stream(stream::iter(text).map(Ok::<_, Infallible>)),
-    };
-    let kind = HeaderValue::from_static("application/json; charset=utf-8");
-    ([(CONTENT_TYPE, kind)], length, body).into_response()
-}
-
 /// The code for a bad token. After any other refusal, the same token may work later.
 const UNAUTHENTICATED: i32 = -32001;
 
-fn bearer_token(headers: &HeaderMap) -> Option<&str> {
+pub(super) fn bearer_token(headers: &HeaderMap) -> Option<&str> {
     let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then_some(token.trim())
 }

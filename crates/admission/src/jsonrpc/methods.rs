@@ -1,7 +1,8 @@
 //! The table of an API's methods.
 
-use std::collections::HashMap;
+use std::sync::Arc;
 
+use alloy_primitives::map::HashMap;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use jsonrpsee::types::{
     ErrorObjectOwned,
@@ -10,7 +11,7 @@ use jsonrpsee::types::{
 use serde_json::value::RawValue;
 
 use super::{
-    Encoded, Patience, Sink,
+    Encoded, Patience, Sink, Viewers,
     wire::{Call, LIMIT_EXCEEDED},
 };
 use crate::{Budget, Request};
@@ -67,6 +68,7 @@ pub struct Methods {
     pub(super) budgets: Vec<Budget>,
     budget: Option<usize>,
     pub patience: Option<Patience>,
+    pub viewers: Option<Arc<dyn Viewers>>,
     /// Asked about each request in which a call has failed. If so, its reply has HTTP status 429.
     pub should_repeat: Option<ShouldRepeat>,
 }

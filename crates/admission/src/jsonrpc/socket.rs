@@ -75,10 +75,12 @@ pub struct Accepted {
     ended: CancellationToken,
 }
 
+/// `lasts` is the time left to its viewer's token.
 pub fn upgrade(
     server: Arc<Server>,
     mut caller: Caller,
     token: Option<[u8; 32]>,
+    lasts: Option<Duration>,
     request: Request,
 ) -> Response {
     let Ok(response) = soketto::handshake::http::Server::new().receive_request(&request) else {
@@ -103,6 +105,7 @@ pub fn upgrade(
         tokio::select! {
             () = socket.read(reading, token) => {}
             _ = socket.write(writing, frames) => {}
+            never = socket.expire(lasts) => never,
             () = caller.connection.idled(socket.server.idle, socket.server.idle) => {
                 caller.connection.close("idle");
             }
@@ -172,6 +175,15 @@ impl Socket {
             ),
             false => sleep(LAST_WORDS_TIME).await,
         }
+    }
+
+    async fn expire(&self, after: Option<Duration>) -> ! {
+        if let Some(time) = after {
+            sleep(time).await;
+            self.subscriptions.lock().values().for_each(CancellationToken::cancel);
+            self.failure.set("this socket's token has expired; connect with a new one".into()).ok();
+        }
+        std::future::pending().await
     }
 
     /// Whether it closes through no fault of its client.

@@ -13,9 +13,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use axum::{body::Body, extract::Request, response::Response};
-use bytes::Bytes;
-use futures::TryStreamExt;
+use axum::{body::Body, extract::Request};
 use http::header::{CONNECTION, CONTENT_LENGTH, EXPECT, TRANSFER_ENCODING, UPGRADE};
 use httparse::Status::{self, Complete, Partial};
 use httpdate::HttpDate;
@@ -24,17 +22,19 @@ use tokio::{
     time::timeout,
 };
 
+use crate::site::Reply;
+
 /// A request is small if it has no more than this, with its head.
 const REQUEST_BYTES: usize = 8 << 10;
 const MOST_HEADERS: usize = 48;
 /// It must also be whole this soon after its first byte. The usual deadlines judge a slower one.
-const ARRIVAL_TIME: Duration = Duration::from_millis(250);
+pub const ARRIVAL_TIME: Duration = Duration::from_millis(250);
 /// A reply's smaller pieces are written together, up to this much at once.
 const WRITE_BYTES: usize = 16 << 10;
 
 /// Serves requests until the connection ends, or is `dismissed` between two. Returns what has been read
 /// of a request that is not plain.
-pub async fn serve<Responding: Future<Output = Response>>(
+pub async fn serve<Responding: Future<Output = Reply>>(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     respond: impl Fn(Request) -> Responding,
     mut dismissed: Pin<&mut impl Future<Output = ()>>,
@@ -141,16 +141,12 @@ fn parse(bytes: &[u8]) -> Option<Status<(Request, usize)>> {
     Some(Complete((request.body(Body::from(body.to_vec())).ok()?, end)))
 }
 
-/// Returns whether the connection stays open. Every body that a port gives is whole in memory.
-async fn write(stream: &mut (impl AsyncWrite + Unpin), response: Response) -> io::Result<bool> {
-    let (parts, body) = response.into_parts();
-    let pieces: Vec<Bytes> =
-        body.into_data_stream().try_collect().await.map_err(io::Error::other)?;
-    let (length, date) =
-        (pieces.iter().map(Bytes::len).sum::<usize>(), HttpDate::from(SystemTime::now()));
+/// Returns whether the connection stays open.
+async fn write(stream: &mut (impl AsyncWrite + Unpin), reply: Reply) -> io::Result<bool> {
+    let (length, date) = (reply.length(), HttpDate::from(SystemTime::now()));
     let mut head = Vec::with_capacity(512);
-    write!(head, "HTTP/1.1 {}\r\ndate: {date}\r\ncontent-length: {length}\r\n", parts.status)?;
-    for (name, value) in parts.headers.iter().filter(|(name, _)| *name != CONTENT_LENGTH) {
+    write!(head, "HTTP/1.1 {}\r\ndate: {date}\r\ncontent-length: {length}\r\n", reply.status)?;
+    for (name, value) in reply.headers.iter().filter(|(name, _)| name != CONTENT_LENGTH) {
         [name.as_ref(), &b": "[..], value.as_bytes(), b"\r\n"]
             .iter()
             .for_each(|it| head.extend_from_slice(it));
@@ -158,11 +154,11 @@ async fn write(stream: &mut (impl AsyncWrite + Unpin), response: Response) -> io
     head.extend_from_slice(b"\r\n");
     let mut stream = BufWriter::with_capacity(WRITE_BYTES.min(head.len() + length), stream);
     stream.write_all(&head).await?;
-    for piece in &pieces {
+    for piece in &reply.pieces {
         stream.write_all(piece).await?;
     }
     stream.flush().await?;
-    Ok(!parts.headers.contains_key(CONNECTION))
+    Ok(reply.headers.iter().all(|(name, _)| name != CONNECTION))
 }
 
 #[cfg(test)]
@@ -179,7 +175,7 @@ mod tests {
         let is_finished = Cell::new(false);
         let respond = |_| async {
             is_finished.set(true);
-            Response::default()
+            http::StatusCode::OK.into()
         };
         assert!(serve(&mut stream, respond, pin!(pending())).await.is_err());
         assert!(!is_finished.get());

@@ -1,6 +1,7 @@
 //! A public port with a few methods, and clients that behave well and badly.
 
 mod batches;
+mod frames;
 mod hoarding;
 mod plain;
 mod protocol;

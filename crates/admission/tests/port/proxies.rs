@@ -9,27 +9,23 @@ use hyper::{body::Incoming, client::conn::http2};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use serde_json::{Value, json};
 use tokio::{
-    io::AsyncReadExt,
     sync::{Semaphore, oneshot},
     task::JoinHandle,
     time::timeout,
 };
 
 use crate::{
-    LIMITS, Peer, Port, TIMEOUT, call, methods,
+    LIMITS, Port, TIMEOUT, call,
+    frames::{
+        DATA, END_HEADERS, END_STREAM, HEADERS, RESET, frame, preface, request, until_answered,
+    },
+    methods,
     streams::{STREAMS, post},
     text,
 };
 
 const WALLET: &str = "192.0.2.1";
 const OTHER: &str = "192.0.2.2";
-const DATA: u8 = 0;
-const HEADERS: u8 = 1;
-const RESET: u8 = 3;
-const SETTINGS: u8 = 4;
-const GO_AWAY: u8 = 7;
-const END_STREAM: u8 = 1;
-const END_HEADERS: u8 = 4;
 
 type Sender = http2::SendRequest<Body>;
 type Replying = JoinHandle<hyper::Result<Response<Incoming>>>;
@@ -95,31 +91,6 @@ async fn read(reply: Response<Incoming>) -> Option<Value> {
     Some(serde_json::from_slice(&bytes).unwrap())
 }
 
-fn frame(kind: u8, flags: u8, id: usize, payload: &[u8]) -> Vec<u8> {
-    let (length, id) = ((payload.len() as u32).to_be_bytes(), (id as u32).to_be_bytes());
-    [&length[1..], &[kind, flags], &id, payload].concat()
-}
-
-fn preface(settings: &[u8]) -> Vec<u8> {
-    [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &frame(SETTINGS, 0, 0, settings)[..]].concat()
-}
-
-fn request(id: usize, method: &str) -> Vec<u8> {
-    // In HPACK: POST, http, /, and then the content's type and length.
-    let head = b"\x83\x86\x84\x0f\x10\x10application/json\x0f\x0d\x03100";
-    let body = format!("{:100}", call(1, method, json!([1])).to_string());
-    [frame(HEADERS, END_HEADERS, id, head), frame(DATA, END_STREAM, id, body.as_bytes())].concat()
-}
-
-/// The kind and the stream of the next frame.
-async fn next_frame(peer: &mut Peer) -> (u8, usize) {
-    let mut start = [0; 9];
-    timeout(TIMEOUT, peer.0.read_exact(&mut start)).await.unwrap().unwrap();
-    let [_, high, low, kind, _, id @ ..] = start;
-    peer.0.read_exact(&mut vec![0; u16::from_be_bytes([high, low]).into()]).await.unwrap();
-    (kind, u32::from_be_bytes(id) as usize)
-}
-
 #[tokio::test]
 async fn a_burst_of_cancelled_requests_spares_a_call_that_waits_on_their_connection() {
     for is_trusted in [true, false] {
@@ -131,15 +102,35 @@ async fn a_burst_of_cancelled_requests_spares_a_call_that_waits_on_their_connect
         peer.write(Vec::from_iter((3..20_001).step_by(2).flat_map(cancelled))).await;
         peer.write(request(20_001, "text")).await;
         for awaited in [20_001, 1] {
-            loop {
-                match next_frame(&mut peer).await {
-                    (GO_AWAY, _) => panic!("the connection was ended"),
-                    (DATA, id) if id == awaited => break,
-                    _ => {}
-                }
-            }
+            until_answered(&mut peer, awaited).await;
             holding.ended.close();
         }
+    }
+}
+
+#[tokio::test]
+async fn a_body_in_tiny_or_empty_frames_is_read_and_spares_a_call_that_waits_on_its_connection() {
+    const BYTES: usize = 100_000;
+    for is_trusted in [true, false] {
+        let holding = Holding::start(json!({ "requests_mib": 1 }), is_trusted).await;
+        let mut peer = holding.port.connect().await;
+        peer.write([preface(&[]), request(1, "wait")].concat()).await;
+        holding.until_begun().await;
+        // Its client's share is taken, so the body is not read until the other has ended.
+        let head = |id, length: usize| {
+            let start = b"\x83\x86\x84\x0f\x10\x10application/json\x0f\x0d\x06";
+            frame(HEADERS, END_HEADERS, id, &[start, length.to_string().as_bytes()].concat())
+        };
+        let mut bytes = [head(3, 500_000), head(5, BYTES)].concat();
+        let text = call(1, "text", json!([1])).to_string();
+        for byte in text.bytes().chain(std::iter::repeat(b' ')).take(BYTES) {
+            bytes.extend([frame(DATA, 0, 5, &[byte]), frame(DATA, 0, 5, &[]).repeat(2)].concat());
+        }
+        bytes.extend([frame(DATA, END_STREAM, 5, &[]), frame(RESET, 0, 3, &[0, 0, 0, 8])].concat());
+        peer.write(bytes).await;
+        until_answered(&mut peer, 5).await;
+        holding.ended.close();
+        until_answered(&mut peer, 1).await;
     }
 }
 

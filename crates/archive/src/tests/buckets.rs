@@ -195,6 +195,28 @@ async fn a_bucket_with_object_lock_gets_the_checksums_that_it_demands() {
 }
 
 #[tokio::test]
+async fn an_object_is_written_over_more_often_than_the_bucket_takes_versions_of_a_name() {
+    let (server, mut versions) = (Server::start().await, std::collections::HashMap::new());
+    server.set_faults(move |method, key| {
+        let count = versions.entry(key.to_owned()).or_insert(0);
+        *count += u32::from(method == "PUT");
+        (method == "PUT" && *count > 2).then_some(Fault::Refuse(400, "MaxVersionsExceeded"))
+    });
+    let [writer, reader] = [(); 2].map(|()| server.archive(URL, "chain"));
+    for size in 1..8 {
+        let bytes = bytes::Bytes::from(vec![1; size]);
+        writer.store("state/00", bytes.clone()).await.unwrap();
+        assert_eq!(reader.fetch("state/00", None, Some).await, Ok(bytes));
+        assert_eq!(reader.list("state").await, Ok(vec![("00".into(), Some(size as u64))]));
+    }
+    let upload =
+        || writer.store_parts("state/00", 9, futures::stream::iter([Ok("in parts".into())]));
+    let sizes = [upload().await.ok(), upload().await.ok(), upload().await.ok()];
+    assert_eq!(sizes, [Some(8), None, Some(8)]);
+    assert_eq!(reader.size("state/00").await, Ok(8));
+}
+
+#[tokio::test]
 async fn keys_that_are_renewed_in_their_file_are_used_with_no_restart() {
     let (server, file) = (Server::start().await, tempfile::NamedTempFile::new().unwrap());
     let write = |token: &str| {

@@ -6,33 +6,39 @@ use std::{
     net::{Ipv4Addr, SocketAddr},
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+        atomic::{
+            AtomicBool, AtomicU32,
+            Ordering::{Relaxed, SeqCst},
+        },
     },
     time::Duration,
 };
 
 use anyhow::Context;
-use futures::future::join_all;
 use http::{Request, Response, Uri};
 use hyper::{
     body::Incoming,
     client::conn::{http1, http2},
 };
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use kestrel_access::token::HEADER;
 use parking_lot::Mutex;
 use reqwest::Url;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpSocket,
     sync::Notify,
-    time::{sleep, timeout},
+    time::timeout,
 };
 use tokio_rustls::{
     TlsConnector,
     rustls::{ClientConfig, client::Resumption, pki_types::ServerName},
 };
 
-use super::Api;
+use super::{
+    Api,
+    readiness::{Checks, Readiness},
+};
 use crate::workload::StockWallets;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -42,7 +48,7 @@ const SESSIONS: usize = 64;
 pub struct Balancer {
     nodes: Vec<Node>,
     settings: StockWallets,
-    http: reqwest::Client,
+    readiness: Readiness,
     tls: ClientConfig,
     homes: AtomicU32,
 }
@@ -52,12 +58,28 @@ struct Node {
     address: SocketAddr,
     /// If it speaks TLS.
     tls_name: Option<ServerName<'static>>,
-    is_ready: AtomicBool,
     calls_ended: Notify,
     /// Free places on open connections.
     spare: Mutex<Vec<Sender>>,
     /// Those who would share a connection wait for one to open, and do not each open another.
-    opening: tokio::sync::Mutex<()>,
+    is_opening: AtomicBool,
+    opened: Notify,
+}
+
+/// The one attempt to connect to a node that is under way.
+struct Opening<'a>(&'a Node);
+
+impl<'a> Opening<'a> {
+    fn begin(node: &'a Node) -> Option<Self> {
+        (!node.is_opening.swap(true, SeqCst)).then(|| Self(node))
+    }
+}
+
+impl Drop for Opening<'_> {
+    fn drop(&mut self) {
+        self.0.is_opening.store(false, SeqCst);
+        self.0.opened.notify_waiters();
+    }
 }
 
 enum Sender {
@@ -86,49 +108,28 @@ impl Balancer {
             let name = url.host_str().unwrap_or_default().trim_matches(['[', ']']).to_owned();
             let name = ServerName::try_from(name)?;
             let tls_name = (url.scheme() == "https").then_some(name);
-            let (calls_ended, spare, opening) = Default::default();
-            anyhow::Ok(Node {
-                url,
-                address,
-                tls_name,
-                is_ready: true.into(),
-                calls_ended,
-                spare,
-                opening,
-            })
+            let (calls_ended, spare, is_opening, opened) = Default::default();
+            anyhow::Ok(Node { url, address, tls_name, calls_ended, spare, is_opening, opened })
         };
         let nodes = api.cluster.rpc.iter().map(|url| node(url).with_context(|| url.clone()));
-        let (nodes, http) = (nodes.collect::<anyhow::Result<_>>()?, api.http.clone());
+        let nodes = nodes.collect::<anyhow::Result<Vec<_>>>()?;
+        let readiness = Readiness::new(api.http.clone(), nodes.iter().map(|it| &it.url));
         let mut tls = api.tls.clone();
         let protocol = if settings.wallets_per_connection > 1 { "h2" } else { "http/1.1" };
         tls.alpn_protocols = vec![protocol.into()];
-        Ok(Self { nodes, settings, http, tls, homes: 0.into() })
+        Ok(Self { nodes, settings, readiness, tls, homes: 0.into() })
     }
 
-    /// One failed check takes a node out, and one that passes puts it back.
     pub async fn check_health(self: Arc<Self>) {
         let StockWallets { check_interval_ms, check_timeout_ms, ends_calls, .. } = self.settings;
         let [gap, limit] =
             [check_interval_ms, check_timeout_ms].map(|ms| Duration::from_millis(ms.into()));
-        let watch = async |node: &Node| {
-            let url = node.url.join("/ready").expect("it is a path");
-            loop {
-                let reply = self.http.get(url.clone()).timeout(limit).send().await;
-                let is_silent = reply.as_ref().is_err_and(reqwest::Error::is_timeout);
-                node.is_ready.store(reply.is_ok_and(|it| it.status().is_success()), Relaxed);
-                if is_silent && ends_calls {
-                    node.calls_ended.notify_waiters();
-                }
-                sleep(gap).await;
+        let on_silence = |node: usize| {
+            if ends_calls {
+                self.nodes[node].calls_ended.notify_waiters();
             }
         };
-        join_all(Vec::from_iter(self.nodes.iter().map(&watch))).await;
-    }
-
-    /// As is usual, every node is tried while none is ready.
-    fn may_use(&self, node: usize) -> bool {
-        let is_ready = |node: &Node| node.is_ready.load(Relaxed);
-        is_ready(&self.nodes[node]) || !self.nodes.iter().any(is_ready)
+        self.readiness.watch(Checks { gap, limit }, on_silence).await;
     }
 
     pub fn new_home(&self) -> Home {
@@ -149,12 +150,20 @@ impl Balancer {
         home: &Home,
         reuses: bool,
     ) -> io::Result<Place> {
-        if let Some(place) = place.filter(|it| self.may_use(it.node) && !it.sender.is_closed()) {
+        if let Some(place) =
+            place.filter(|it| self.readiness.may_use(it.node) && !it.sender.is_closed())
+        {
             return Ok(place);
         }
-        let mut usable = Vec::from_iter((0..self.nodes.len()).filter(|node| self.may_use(*node)));
+        let mut usable =
+            Vec::from_iter((0..self.nodes.len()).filter(|node| self.readiness.may_use(*node)));
         let turn = home.number as usize % usable.len().max(1);
         usable.rotate_left(turn);
+        // The clients of a node that has just died spread over all the others.
+        if let [_, others @ ..] = &mut usable[..] {
+            let turn = home.number as usize / (others.len() + 1) % others.len().max(1);
+            others.rotate_left(turn);
+        }
         let mut failure = io::ErrorKind::NotConnected.into();
         for node in usable {
             match timeout(CONNECT_TIMEOUT, self.sender(&self.nodes[node], home, reuses)).await {
@@ -182,10 +191,16 @@ impl Balancer {
         if !is_shared {
             return Box::pin(self.connect(node, home)).await;
         }
-        let _turn = node.opening.lock().await;
-        match spare() {
-            Some(sender) => Ok(sender),
-            None => Box::pin(self.connect(node, home)).await,
+        // All who wait go on together. In a lock's queue, each would wait for a turn of every one before it.
+        loop {
+            let opened = node.opened.notified();
+            if let Some(sender) = spare() {
+                return Ok(sender);
+            }
+            if let Some(_opening) = Opening::begin(node) {
+                return Box::pin(self.connect(node, home)).await;
+            }
+            opened.await;
         }
     }
 
@@ -232,12 +247,12 @@ impl Balancer {
     pub async fn post(
         &self,
         place: &mut Place,
-        path: &'static str,
+        (path, token): (&'static str, Option<&str>),
         body: String,
     ) -> Option<Response<Incoming>> {
         let ended = self.nodes[place.node].calls_ended.notified();
         tokio::select! {
-            response = self.request(place, path, body) => response.ok(),
+            response = self.request(place, (path, token), body) => response.ok(),
             () = ended, if self.settings.ends_calls => None,
         }
     }
@@ -245,13 +260,14 @@ impl Balancer {
     async fn request(
         &self,
         place: &mut Place,
-        path: &'static str,
+        (path, token): (&'static str, Option<&str>),
         body: String,
     ) -> hyper::Result<Response<Incoming>> {
         let url = &self.nodes[place.node].url;
         let request = Request::post(path)
             .header("content-type", "application/json")
             .header("accept-encoding", "gzip, deflate");
+        let request = token.into_iter().fold(request, |it, token| it.header(HEADER, token));
         match &mut place.sender {
             Sender::Own(sender) => {
                 sender.ready().await?;

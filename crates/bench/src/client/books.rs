@@ -20,7 +20,7 @@ use tokio_rustls::rustls::{
 };
 
 use super::{
-    CallError, Endpoints, balances,
+    CallError, Endpoints, Tokens, balances,
     harrowgate::{AllocationPage, AllocationReply, Head, UpdatePage},
 };
 use crate::history::{AppState, BankBalance, BlockReport, Books, Clock, Commit, Receipt, Setting};
@@ -66,7 +66,8 @@ impl Api {
             .with_no_client_auth();
         let http =
             reqwest::Client::builder().no_proxy().use_preconfigured_tls(tls.clone()).build()?;
-        let rpc = Arc::new(Endpoints::new(http.clone(), &cluster.rpc)?);
+        let rpc =
+            Arc::new(Endpoints::new(http.clone(), &cluster.rpc)?.with_tokens(Tokens::of(&cluster)));
         let ledger = Arc::new(Endpoints::new(http.clone(), &cluster.ledger)?);
         Ok(Self { cluster: Arc::new(cluster), http, tls, rpc, ledger, clock })
     }
@@ -212,6 +213,7 @@ impl Api {
                     number: head.number.to(),
                     hash: head.hash,
                     outcomes: None,
+                    is_filtered: false,
                 });
                 return Ok((Self { rpc, ..self.clone() }, reports.collect()));
             }

@@ -13,6 +13,8 @@ use reqwest::{Url, header::CONTENT_TYPE};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
+use super::{Tokens, readiness::Readiness};
+
 /// How often a node that failed is tried again, while another works and while none does.
 const PROBE_GAP: Duration = Duration::from_secs(1);
 const LAST_RESORT_GAP: Duration = Duration::from_millis(100);
@@ -125,6 +127,7 @@ pub struct Endpoints {
     http: reqwest::Client,
     nodes: Vec<Node>,
     turn: AtomicUsize,
+    tokens: Tokens,
 }
 
 impl Endpoints {
@@ -138,13 +141,18 @@ impl Endpoints {
         if nodes.is_empty() {
             return Err(CallError::NoAddress);
         }
-        Ok(Self { http, nodes, turn: AtomicUsize::new(0) })
+        Ok(Self { http, nodes, turn: AtomicUsize::new(0), tokens: Tokens::default() })
+    }
+
+    /// Calls as the auditor, if the chain is private.
+    pub fn with_tokens(self, tokens: Tokens) -> Self {
+        Self { tokens, ..self }
     }
 
     /// Only these nodes, if there are any.
     pub fn only(&self, nodes: impl Iterator<Item = usize>) -> Result<Self, CallError> {
         let urls: Vec<_> = nodes.map(|node| self.url(node).to_owned()).collect();
-        Self::new(self.http.clone(), &urls)
+        Ok(Self::new(self.http.clone(), &urls)?.with_tokens(self.tokens))
     }
 
     pub fn count(&self) -> usize {
@@ -156,23 +164,34 @@ impl Endpoints {
     }
 
     pub fn ws_url(&self, node: usize) -> String {
-        self.url(node).replacen("http", "ws", 1)
+        let query = self.tokens.auditors().map(|token| format!("?token={token}"));
+        self.url(node).replacen("http", "ws", 1) + &query.unwrap_or_default()
     }
 
-    /// The first usable node from `turn` on. One that does not work is usable once in a while.
-    /// If none works, a slow one takes whatever is `piling_up`, so that overload stays open loop.
-    pub fn pick(&self, turn: usize, piling_up: bool) -> Option<usize> {
-        let some_work = self.nodes.iter().any(|node| node.health.lock().0 == EndpointHealth::Works);
+    pub fn readiness(&self) -> Readiness {
+        Readiness::new(self.http.clone(), self.nodes.iter().map(|node| &node.url))
+    }
+
+    /// The first usable node from `turn` on, of those that the caller `may_use`. One that does not work is
+    /// usable once in a while. If none works, a slow one takes whatever is `piling_up`, so that overload
+    /// stays open loop.
+    pub fn pick(
+        &self,
+        turn: usize,
+        piling_up: bool,
+        may_use: impl Fn(&usize) -> bool,
+    ) -> Option<usize> {
+        let nodes = || (turn..turn + self.count()).map(|node| node % self.count()).filter(&may_use);
+        let some_work =
+            nodes().any(|node| self.nodes[node].health.lock().0 == EndpointHealth::Works);
         let gap = if some_work { PROBE_GAP } else { LAST_RESORT_GAP };
-        (turn..turn + self.count()).map(|node| node % self.count()).find(|&node| {
-            match &mut *self.nodes[node].health.lock() {
-                (EndpointHealth::Works, _) => true,
-                (EndpointHealth::Slow, _) if piling_up && !some_work => true,
-                (_, tried) if tried.elapsed() < gap => false,
-                (_, tried) => {
-                    *tried = Instant::now();
-                    true
-                }
+        nodes().find(|&node| match &mut *self.nodes[node].health.lock() {
+            (EndpointHealth::Works, _) => true,
+            (EndpointHealth::Slow, _) if piling_up && !some_work => true,
+            (_, tried) if tried.elapsed() < gap => false,
+            (_, tried) => {
+                *tried = Instant::now();
+                true
             }
         })
     }
@@ -190,7 +209,7 @@ impl Endpoints {
         timeout: Duration,
     ) -> Result<Vec<Reply<T>>, CallError> {
         let mut request = self.http.post(self.nodes[node].url.clone());
-        if let Some(token) = token {
+        if let Some(token) = token.or(self.tokens.auditors().as_deref()) {
             request = request.bearer_auth(token);
         }
         let request = request.header(CONTENT_TYPE, "application/json").timeout(timeout).body(body);
@@ -236,7 +255,7 @@ impl Endpoints {
         timeout: Duration,
     ) -> Result<Vec<Option<T>>, CallError> {
         let node = loop {
-            match self.pick(self.turn.fetch_add(1, Relaxed), false) {
+            match self.pick(self.turn.fetch_add(1, Relaxed), false, |_| true) {
                 Some(node) => break node,
                 None => tokio::time::sleep(LAST_RESORT_GAP / 4).await,
             }
@@ -318,9 +337,10 @@ mod tests {
             *endpoints.nodes[node].health.lock() = (health, Instant::now() + READ_RETRY_TIMEOUT);
         };
         set(0, EndpointHealth::Slow);
-        assert_eq!(endpoints.pick(0, true), Some(1));
+        assert_eq!(endpoints.pick(0, true, |_| true), Some(1));
+        assert_eq!(endpoints.pick(0, true, |node| *node == 0), Some(0), "the other is not ready");
         set(1, EndpointHealth::Failing);
-        assert_eq!(endpoints.pick(1, false), None);
-        assert_eq!(endpoints.pick(1, true), Some(0));
+        assert_eq!(endpoints.pick(1, false, |_| true), None);
+        assert_eq!(endpoints.pick(1, true, |_| true), Some(0));
     }
 }

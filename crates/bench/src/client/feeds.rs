@@ -11,6 +11,7 @@ use futures::{StreamExt, stream};
 use jsonrpsee::{
     core::client::{Error as WsError, SubscriptionClientT},
     rpc_params,
+    types::error::INVALID_PARAMS_CODE,
     ws_client::WsClientBuilder,
 };
 use kestrel_protocol::TxHash;
@@ -26,16 +27,19 @@ use super::{
     Api, CallError, UpdateReply,
     harrowgate::{Head, UpdatePage},
     outcomes::{Message, Outcomes, Refusal},
+    readiness::{Checks, Readiness},
     statements::{Round, Wanted},
 };
 use crate::history::{BankId, BlockReport, FirstResult, HeadRead, History, Time};
 
 /// How many rpc nodes are listened to, and compared, at once.
 const LISTENERS: usize = 3;
-/// The same for each of several generators, since every listener is sent every outcome.
+/// The same for each of several generators.
 const SHARE_LISTENERS: usize = 2;
 /// A listener moves on when its node is this far behind Harrowgate.
 const LAG_LIMIT: Duration = Duration::from_secs(2);
+/// While no listener gets the next block, that limit doubles up to this.
+const LONGEST_LAG: Duration = Duration::from_secs(8);
 const POLL_GAP: Duration = Duration::from_millis(100);
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time to a `result` is taken from one wallet in so many, and from at most so many in all.
@@ -95,13 +99,21 @@ struct Listener {
     /// Harrowgate's head.
     committed: watch::Sender<u64>,
     ask_head: Arc<Notify>,
+    readiness: Arc<Readiness>,
     /// The wallets whose results it listens for. Only the first listener has any.
     sampled: Vec<Address>,
     has_time_limit: bool,
+    /// The first and last address of its senders, if other generators have the rest.
+    senders: Option<[Address; 2]>,
 }
 
 /// Listens from the opening books on, until the tasks are dropped.
-pub fn listen(api: &Api, history: &History, news: Sender<News>, is_shared: bool) -> JoinSet<()> {
+pub fn listen(
+    api: &Api,
+    history: &History,
+    news: Sender<News>,
+    senders: Option<[Address; 2]>,
+) -> JoinSet<()> {
     let History { opening, wallets, .. } = history;
     let step = RESULT_SAMPLE.0.max(wallets.len().div_ceil(RESULT_SAMPLE.1));
     // The busiest wallet is the first, and would outweigh the others.
@@ -112,12 +124,18 @@ pub fn listen(api: &Api, history: &History, news: Sender<News>, is_shared: bool)
         reported: watch::Sender::new(opening.number),
         committed: watch::Sender::new(opening.number),
         ask_head: Arc::default(),
+        readiness: api.rpc.readiness().into(),
         sampled: Vec::new(),
         has_time_limit: history.setting.time_limit.is_some(),
+        senders,
     };
     let mut tasks = JoinSet::new();
     let nodes = api.rpc.count();
-    let listeners = nodes.min(if is_shared { SHARE_LISTENERS } else { LISTENERS });
+    let listeners = nodes.min(if senders.is_some() { SHARE_LISTENERS } else { LISTENERS });
+    if nodes > listeners {
+        let readiness = listener.readiness.clone();
+        tasks.spawn(async move { readiness.watch(Checks::ADVISED, drop).await });
+    }
     for index in 0..listeners {
         let listener = Listener { sampled: std::mem::take(&mut sampled), ..listener.clone() };
         tasks.spawn(listener.outcomes(index * nodes / listeners..(index + 1) * nodes / listeners));
@@ -135,15 +153,23 @@ impl Listener {
 
     /// Takes turns at its own run of nodes. Neighbours often share a host, and listeners should not.
     async fn outcomes(self, nodes: Range<usize>) {
-        let mut next = *self.reported.borrow() + 1;
-        for node in nodes.cycle() {
+        let (mut next, mut patience) = (*self.reported.borrow() + 1, LAG_LIMIT);
+        for node in nodes.clone().cycle() {
             // After a long absence, comparing the last few blocks is enough.
             next = next.max(self.reported.borrow().saturating_sub(8));
             let asked_from = next;
-            let why = match self.outcomes_from(node, &mut next).await {
+            let ended = tokio::select! {
+                biased;
+                () = self.until_another_is_fitter(node, &nodes) => Ok("it failed /ready"),
+                ended = self.outcomes_from(node, &mut next, patience) => ended,
+            };
+            let why = match ended {
                 Ok(why) => why.to_owned(),
                 Err(error) => error.to_string(),
             };
+            // A large block that has left the nodes' memory may take every one of them longer.
+            let is_stuck = next == asked_from && *self.reported.borrow() < next;
+            patience = if is_stuck { LONGEST_LAG.min(2 * patience) } else { LAG_LIMIT };
             if next == asked_from {
                 // A node that started on an empty disk may have no old block for a long time.
                 next = next.max(*self.reported.borrow() + 1);
@@ -153,7 +179,12 @@ impl Listener {
         }
     }
 
-    async fn outcomes_from(&self, node: usize, next: &mut u64) -> Result<&'static str, WsError> {
+    async fn outcomes_from(
+        &self,
+        node: usize,
+        next: &mut u64,
+        patience: Duration,
+    ) -> Result<&'static str, WsError> {
         let client = WsClientBuilder::new()
             .connection_timeout(POLL_TIMEOUT)
             .request_timeout(POLL_TIMEOUT)
@@ -163,8 +194,23 @@ impl Listener {
             .build(self.api.rpc.ws_url(node));
         let client = timeout(POLL_TIMEOUT, client).await.map_err(|_| WsError::RequestTimeout)??;
         let (subscribe, end) = ("kestrel_subscribe", "kestrel_unsubscribe");
-        let params = rpc_params!["outcomes", json!({"from": U64::from(*next), "early": true})];
-        let mut blocks = client.subscribe::<Message, _>(subscribe, params, end).await?;
+        let outcomes = |options| {
+            client.subscribe::<Message, _>(subscribe, rpc_params!["outcomes", options], end)
+        };
+        let everybodys = json!({"from": U64::from(*next), "early": true});
+        let mut own = everybodys.clone();
+        if let Some(range) = self.senders {
+            own["senders"] = json!([range]);
+        }
+        let mut blocks = match outcomes(own).await {
+            // Release 0.5.0 has no filter. This can go when the bench no longer drives that release.
+            Err(WsError::Call(error))
+                if self.senders.is_some() && error.code() == INVALID_PARAMS_CODE =>
+            {
+                outcomes(everybodys).await?
+            }
+            subscribed => subscribed?,
+        };
         let params = rpc_params!["transactionStatus", json!({"statuses": ["refusing"]})];
         let mut refusals = client.subscribe::<Refusal, _>(subscribe, params, end).await?;
         let mut results = stream::pending().boxed();
@@ -179,7 +225,7 @@ impl Listener {
             let params = rpc_params!["transactionStatus", json!({"statuses": ["expired"]})];
             expiries = client.subscribe::<Expired, _>(subscribe, params, end).await?.boxed();
         }
-        let (mut lagging, mut proposed) = (Box::pin(self.lags(*next)), None);
+        let (mut lagging, mut proposed) = (Box::pin(self.lags(*next, patience)), None);
         loop {
             tokio::select! {
                 block = blocks.next() => {
@@ -196,7 +242,7 @@ impl Listener {
                     }
                     self.finalized(self.api.rpc.url(node), outcomes);
                     *next += 1;
-                    lagging = Box::pin(self.lags(*next));
+                    lagging = Box::pin(self.lags(*next, patience));
                 }
                 refusal = refusals.next() => {
                     let Some(refusal) = refusal.transpose()? else { return Ok("it ended") };
@@ -218,16 +264,23 @@ impl Listener {
         }
     }
 
-    async fn lags(&self, next: u64) {
+    async fn until_another_is_fitter(&self, node: usize, others: &Range<usize>) {
+        let may_use = |node| self.readiness.may_use(node);
+        while may_use(node) || !others.clone().any(may_use) {
+            sleep(POLL_GAP / 2).await;
+        }
+    }
+
+    async fn lags(&self, next: u64, patience: Duration) {
         self.committed.subscribe().wait_for(|&head| head >= next).await.ok();
-        sleep(LAG_LIMIT).await;
+        sleep(patience).await;
     }
 
     fn finalized(&self, node: &str, outcomes: Box<Outcomes>) {
         let (seen, number, hash) = (self.api.clock.now(), outcomes.number.to(), outcomes.hash);
         // If Harrowgate does not have this block yet, the next read will show it.
         self.ask_head.notify_one();
-        let digest = Some(outcomes.digest());
+        let (digest, is_filtered) = (Some(outcomes.digest()), outcomes.transaction_count.is_some());
         self.reported.send_if_modified(|highest| {
             let first = number > *highest;
             if first {
@@ -237,7 +290,14 @@ impl Listener {
             first
         });
         let node = node.to_owned();
-        self.tell(News::Report(BlockReport { node, seen, number, hash, outcomes: digest }));
+        self.tell(News::Report(BlockReport {
+            node,
+            seen,
+            number,
+            hash,
+            outcomes: digest,
+            is_filtered,
+        }));
     }
 
     async fn heads(self) {

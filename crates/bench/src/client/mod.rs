@@ -8,10 +8,13 @@ mod deadlines;
 mod endpoints;
 pub mod feeds;
 mod harrowgate;
+mod hedging;
 mod outbox;
 pub mod outcomes;
+mod readiness;
 mod statements;
 mod stock;
+mod tokens;
 
 pub use balancer::Balancer;
 pub use books::{Api, sample};
@@ -19,3 +22,4 @@ pub use endpoints::{CallError, Endpoints, Reply, RpcError};
 pub use harrowgate::{AllocationReply, UpdateReply};
 pub use outbox::{CallPolicy, Heard, Outbox};
 pub use stock::{Answered, BLOCK, Failure, RECEIPT, StockClient};
+pub use tokens::Tokens;

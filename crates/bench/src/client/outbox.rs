@@ -1,7 +1,8 @@
 //! Gathers calls into batches, and repeats each call elsewhere until it has a definite answer.
 //!
-//! A send does not wait out a slow node: after [`HEDGE_AFTER`] it also goes to a second one, if later
-//! calls are being answered promptly. While every node is slow, a copy would only add to the load.
+//! A send does not wait out a slow node: after [a delay](Hedging) it also goes to a second one, if later
+//! calls are being answered promptly, and at once if its node fails `/ready`. While every node is slow,
+//! as in an election, a copy would only add to the load.
 //!
 //! A call is only a number here. Its owner writes the JSON each time that it is sent, so a waiting
 //! call costs eight bytes.
@@ -14,16 +15,22 @@ use std::{
 
 use alloy_primitives::hex;
 use kestrel_crypto::Messages;
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::{runtime::Handle, sync::watch, time::sleep};
+use tokio::{runtime::Handle, sync::watch, task::JoinSet, time::sleep};
 
-use super::endpoints::{EndpointHealth, Endpoints, Reply, RpcError};
+use super::{
+    endpoints::{EndpointHealth, Endpoints, Reply, RpcError},
+    hedging::Hedging,
+    readiness::{Checks, Readiness},
+};
 use crate::history::{Clock, Time};
 
-/// An answer within this time is prompt.
-const HEDGE_AFTER: Duration = Duration::from_millis(250);
-/// A call with no definite answer for this long is sent again.
+/// A call with no definite answer for this long is sent again. One that is hedged waits out an election.
 const RESEND_AFTER: Duration = Duration::from_secs(1);
+const HEDGED_RESEND_AFTER: Duration = Duration::from_secs(3);
+/// How often a late request looks for a reason to be copied.
+const POLL: Duration = Duration::from_millis(25);
 /// The first copy's answer still counts for this long.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 const MAX_BATCH_CALLS: usize = 1000;
@@ -41,6 +48,8 @@ pub struct CallPolicy {
     pub persistent: bool,
     /// Whether it is repeated early while later calls are answered promptly.
     pub hedges: bool,
+    /// Whether it goes only to nodes that pass `/ready`, as it would through a load balancer.
+    pub is_balanced: bool,
     pub is_definite: fn(&RpcError) -> bool,
 }
 
@@ -68,6 +77,8 @@ struct Waiting {
 
 pub struct Outbox<T> {
     endpoints: Arc<Endpoints>,
+    readiness: Arc<Readiness>,
+    _checking: JoinSet<()>,
     runtime: Handle,
     policy: CallPolicy,
     clock: Clock,
@@ -76,6 +87,7 @@ pub struct Outbox<T> {
     turn: usize,
     /// When the newest request that was answered promptly was made, if calls are hedged.
     prompt: watch::Sender<Time>,
+    hedging: Arc<Mutex<Hedging>>,
     reporter: mpsc::Sender<Report<T>>,
     reports: mpsc::Receiver<Report<T>>,
 }
@@ -85,8 +97,15 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
     pub fn new(endpoints: Arc<Endpoints>, policy: CallPolicy, clock: Clock) -> Self {
         let (reporter, reports) = mpsc::channel();
         let (waiting, prompt) = (VecDeque::new(), watch::Sender::new(Time::MIN));
+        let (readiness, mut checking) = (Arc::new(endpoints.readiness()), JoinSet::new());
+        if policy.is_balanced && endpoints.count() > 1 {
+            let readiness = readiness.clone();
+            checking.spawn(async move { readiness.watch(Checks::ADVISED, drop).await });
+        }
         Self {
             endpoints,
+            readiness,
+            _checking: checking,
             runtime: Handle::current(),
             policy,
             clock,
@@ -94,6 +113,7 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
             requests: 0,
             turn: 0,
             prompt,
+            hedging: Arc::default(),
             reporter,
             reports,
         }
@@ -162,7 +182,8 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
         if self.requests >= self.policy.max_requests {
             return None;
         }
-        let node = self.endpoints.pick(self.turn, self.waiting.len() >= MAX_BATCH_CALLS)?;
+        let piling_up = self.waiting.len() >= MAX_BATCH_CALLS;
+        let node = self.endpoints.pick(self.turn, piling_up, |it| self.readiness.may_use(*it))?;
         self.turn = node + 1;
         let size = self.waiting.len().min(MAX_BATCH_CALLS);
         let mut calls = Vec::with_capacity(size);
@@ -191,7 +212,10 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
         self.requests += 1;
         let (endpoints, token) = (self.endpoints.clone(), self.policy.token.clone());
         let (reporter, clock, asked) = (self.reporter.clone(), self.clock, self.clock.now());
-        let mut prompt = self.prompt.subscribe();
+        let (prompt, hedging) = (self.prompt.subscribe(), self.hedging.clone());
+        let (readiness, count) = (self.readiness.clone(), calls.len());
+        let resend_after = if self.policy.hedges { HEDGED_RESEND_AFTER } else { RESEND_AFTER };
+        hedging.lock().note_sent(count, asked);
         // A report fails to send only when the run is over.
         self.runtime.spawn(async move {
             let mut body = write(&calls);
@@ -200,13 +224,18 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
             let mut post =
                 std::pin::pin!(endpoints.post(node, token.as_deref(), batch, GIVE_UP_AFTER));
             let overtaken = async {
-                sleep(HEDGE_AFTER).await;
-                prompt.wait_for(|newest| *newest > asked).await.ok();
+                let delay = hedging.lock().delay();
+                let is_overtaken = || clock.now() - asked >= delay && *prompt.borrow() > asked;
+                sleep(4 * POLL).await;
+                while readiness.may_use(node) && !(is_overtaken() && hedging.lock().may_copy(count))
+                {
+                    sleep(POLL).await;
+                }
             };
             let timely = tokio::select! {
                 biased;
                 replies = &mut post => Ok(replies),
-                _ = tokio::time::timeout(RESEND_AFTER, overtaken) => Err(()),
+                _ = tokio::time::timeout(resend_after, overtaken) => Err(()),
             };
             let overdue = timely.is_err();
             let replies = match timely {
@@ -282,9 +311,12 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
 
     /// Notes a definite answer. Its node is slow if it came late, and after that of a later request.
     fn compare(&self, asked: Time, at: Time) -> EndpointHealth {
-        if at - asked < HEDGE_AFTER {
+        let mut hedging = self.hedging.lock();
+        let delay = hedging.delay();
+        hedging.note_answer(at - asked);
+        if at - asked < delay {
             self.prompt.send_modify(|newest| *newest = asked.max(*newest));
-        } else if *self.prompt.borrow() > asked + HEDGE_AFTER / 2 {
+        } else if *self.prompt.borrow() > asked + delay / 2 {
             return EndpointHealth::Slow;
         }
         EndpointHealth::Works

@@ -14,6 +14,8 @@ pub struct Outcomes {
     pub included: Bytes,
     /// 4 bytes for each transaction. The top bit is set if it reverted.
     pub gas_used: Bytes,
+    /// How many the whole block includes, if only some senders' are listed.
+    pub transaction_count: Option<U64>,
     pub refused: Vec<Refusal>,
     pub times: StageTimes,
 }
@@ -26,10 +28,16 @@ pub struct Refusal {
 }
 
 impl Outcomes {
+    pub fn unlisted(&self) -> usize {
+        let listed = self.included.len() / size_of::<TxHash>();
+        self.transaction_count.map_or(0, |all| all.saturating_to::<usize>().saturating_sub(listed))
+    }
+
     pub(super) fn digest(&self) -> B256 {
         let mut hasher = blake3::Hasher::new();
         hasher.update(&self.included);
         hasher.update(&self.gas_used);
+        hasher.update(&self.unlisted().to_be_bytes());
         for refusal in &self.refused {
             hasher.update(refusal.hash.as_slice());
             hasher.update(refusal.reason.as_bytes());
@@ -47,6 +55,7 @@ pub(super) struct Message {
     hash: Option<BlockHash>,
     included: Option<Bytes>,
     gas_used: Option<Bytes>,
+    transaction_count: Option<U64>,
     refused: Option<Vec<Refusal>>,
     #[serde(default)]
     times: StageTimes,
@@ -66,6 +75,7 @@ impl Message {
         let (number, hash, refused) = (self.number?, self.hash?, self.refused?);
         let early = last.filter(|it| it.hash == hash).map(|it| (it.included, it.gas_used));
         let (included, gas_used) = self.included.zip(self.gas_used).or(early)?;
-        Some(Outcomes { number, hash, included, gas_used, refused, times: self.times })
+        let Self { transaction_count, times, .. } = self;
+        Some(Outcomes { number, hash, included, gas_used, transaction_count, refused, times })
     }
 }

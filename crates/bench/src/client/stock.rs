@@ -87,6 +87,7 @@ pub struct StockClient {
     home: Home,
     url: StockUrl,
     is_wallet: bool,
+    token: Option<String>,
     state: Mutex<State>,
 }
 
@@ -117,6 +118,7 @@ impl StockClient {
             clock,
             url,
             is_wallet: true,
+            token: None,
             state: Mutex::default(),
         }
     }
@@ -124,6 +126,10 @@ impl StockClient {
     /// It keeps connections alive, as a server would, and calls the node's own URL.
     pub fn reader(balancer: Arc<Balancer>, clock: Clock) -> Self {
         Self { is_wallet: false, ..Self::wallet(balancer, clock, StockUrl::Plain) }
+    }
+
+    pub fn with_token(self, token: Option<String>) -> Self {
+        Self { token, ..self }
     }
 
     pub fn node(&self) -> usize {
@@ -196,14 +202,15 @@ impl Call<'_> {
         method: &str,
         params: &str,
     ) -> Result<Answered<T>, Failure> {
-        let StockClient { balancer, clock, home, url, is_wallet, .. } = self.client;
+        let StockClient { balancer, clock, home, url, is_wallet, token, .. } = self.client;
         let asked = clock.now();
         let place = balancer.place(self.place.take(), home, !is_wallet).await;
         let place = self.place.insert(place.or(Err(Failure::Unsent))?);
         let path = if *url == StockUrl::Wallet { "/wallet" } else { "/" };
         let request =
             format!(r#"{{"jsonrpc":"2.0","id":0,"method":"{method}","params":[{params}]}}"#);
-        let response = balancer.post(place, path, request).await.ok_or(Failure::Broken)?;
+        let response =
+            balancer.post(place, (path, token.as_deref()), request).await.ok_or(Failure::Broken)?;
 
         let (status, headers) = (response.status(), response.headers());
         let is_stale = headers.contains_key("kestrel-stale");

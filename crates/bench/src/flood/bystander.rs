@@ -35,6 +35,7 @@ impl Flooder<'_> {
     ) -> anyhow::Result<()> {
         let http = reqwest::Client::builder().local_address(address).no_proxy().build()?;
         let node = Endpoints::new(http, &[self.api.rpc.url(0).to_owned()])?;
+        let node = node.with_tokens(crate::client::Tokens::of(&self.api.cluster));
         let mut nonce = self.pending_nonces(&[dev_address(wallet)]).await?[0];
         let mut beat = tokio::time::interval(Duration::from_secs(1) / BATCHES_PER_S);
         beat.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);

@@ -40,6 +40,8 @@ impl Flooder<'_> {
         let post = async || {
             let request =
                 self.api.http.post(self.api.rpc.url(0)).header(CONTENT_TYPE, "application/json");
+            let token = crate::client::Tokens::of(&self.api.cluster).auditors();
+            let request = token.into_iter().fold(request, |it, token| it.bearer_auth(token));
             self.count("posted");
             let mut reply = request.body(body.clone()).send().await?.error_for_status()?;
             while reply.chunk().await?.is_some() {}

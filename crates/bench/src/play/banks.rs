@@ -51,6 +51,7 @@ impl Banks {
                 max_requests: MAX_REQUESTS_PER_BANK,
                 persistent: true,
                 hedges: false,
+                is_balanced: false,
                 is_definite: RpcError::is_verdict,
             };
             Outbox::new(ledger.clone(), policy, clock)

@@ -21,5 +21,5 @@ mod wallets;
 
 pub use banks::Banks;
 pub use player::{Interrupted, Player};
-pub use signer::{Signer, dev_address, dev_addresses};
+pub use signer::{Signer, dev_address, dev_addresses, dev_wallets_within};
 pub use stock::Stock;

@@ -58,6 +58,7 @@ impl Payer {
 
     /// `signer` is the development wallet's number and address.
     pub async fn run(mut self, (wallet, from): (u32, Address), tx: Box<TxEip1559>) {
+        self.client = self.client.with_token(self.common.tokens.wallets(wallet));
         let reads = self.common.settings.reads_per_payment;
         self.read_balance(from, reads / 2).await;
         let prepared = viem::prepare(&self.client, from, &tx, &mut self.payment.filled).await;

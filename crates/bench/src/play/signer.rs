@@ -56,6 +56,14 @@ pub fn dev_addresses(wallets: std::ops::Range<u32>) -> Vec<Address> {
     addresses
 }
 
+/// Of the first `count` development wallets, the numbers and addresses of those from `first` to `last`.
+pub fn dev_wallets_within(count: u32, [first, last]: [Address; 2]) -> (Vec<u32>, Vec<Address>) {
+    const AT_ONCE: u32 = 1 << 20;
+    let parts = (0..count).step_by(AT_ONCE as usize).map(|from| from..count.min(from + AT_ONCE));
+    let all = parts.flat_map(|part| part.clone().zip(dev_addresses(part)));
+    all.filter(|(_, address)| (first..=last).contains(address)).unzip()
+}
+
 impl Default for Signer {
     /// The table is built once, during set-up, so a flood loses none of its time to that.
     fn default() -> Self {

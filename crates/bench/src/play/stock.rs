@@ -10,7 +10,7 @@ use tokio::{runtime::Handle, task::JoinSet};
 
 use super::{Signer, calls::unsigned, payer::Payer, wallets::Signed};
 use crate::{
-    client::{Answered, Api, Balancer, Failure, RECEIPT, StockClient},
+    client::{Answered, Api, Balancer, Failure, RECEIPT, StockClient, Tokens},
     history::{Clock, Found, History, Payment, Read, StockPayment, Time, TxId},
     workload::{Load, StockWallets, Workload},
 };
@@ -56,18 +56,28 @@ pub struct Common {
     pub settings: StockWallets,
     pub clock: Clock,
     pub signer: Signer,
+    pub tokens: Tokens,
     news: mpsc::Sender<StockNews>,
 }
 
 impl Stock {
     pub fn start(api: &Api, workload: &Workload) -> anyhow::Result<Self> {
         let cores = std::thread::available_parallelism()?.get();
-        let threads = kestrel_net::threads::pool("stock", (cores / 4).max(2))?;
+        // A stock payment costs the generator many times what a batched one does.
+        let is_mostly_stock = workload.phases.iter().any(|it| it.load.stock_share > 0.5);
+        let threads = if is_mostly_stock { (cores * 3 / 4).min(8) } else { cores / 4 };
+        let threads = kestrel_net::threads::pool("stock", threads.max(2))?;
         let (balancer, mut tasks) = (Arc::new(Balancer::new(api, workload.stock)?), JoinSet::new());
         tasks.spawn(balancer.clone().check_health());
         let ((news, heard), settings) = (mpsc::channel(), workload.stock);
-        let common =
-            Common { balancer, settings, clock: api.clock, signer: Signer::default(), news };
+        let common = Common {
+            balancer,
+            settings,
+            clock: api.clock,
+            signer: Signer::default(),
+            tokens: Tokens::of(&api.cluster),
+            news,
+        };
         Ok(Self {
             open_payments: 0,
             open_reads: 0,
@@ -107,7 +117,7 @@ impl Stock {
     ) {
         let sender = history.tx(id).sender;
         let payer = Payer::new(self.common.clone(), id, resends, signed);
-        let signer = (history.setting.first_wallet + sender, history.wallets[sender as usize]);
+        let signer = (history.dev_wallet_of(id), history.wallets[sender as usize]);
         self.open_payments += 1;
         self.tasks.spawn_on(payer.run(signer, Box::new(unsigned(history, id))), &self.threads);
     }
@@ -181,7 +191,8 @@ async fn read(common: Arc<Common>, about: Found, params: String, scheduled: Time
         let Answered { result, asked, at: answered, is_stale } = answer;
         Read { scheduled, asked, answered, is_stale, found: found(result) }
     }
-    let client = StockClient::reader(common.balancer.clone(), common.clock);
+    let client = StockClient::reader(common.balancer.clone(), common.clock)
+        .with_token(common.tokens.auditors());
     let read = match about {
         Found::Balance(wallet, _) => {
             let found = |it: Option<U128>| Found::Balance(wallet, it.unwrap_or_default().to());

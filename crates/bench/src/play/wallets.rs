@@ -126,11 +126,12 @@ impl Wallets {
             max_requests,
             persistent,
             hedges: false,
+            is_balanced: false,
             is_definite,
         };
         let refuses: fn(&RpcError) -> bool =
             |e| e.is_verdict() || e.is_shed() || e.code == RpcError::BUSY || e.is_already_known();
-        let sending = CallPolicy { hedges: true, ..policy(256, true, refuses) };
+        let sending = CallPolicy { hedges: true, is_balanced: true, ..policy(256, true, refuses) };
         Self {
             counts: Counts::default(),
             polling: Polling::new(rng, clock.now()),
@@ -213,10 +214,8 @@ impl Wallets {
 
     pub fn flush_sends(&mut self, history: &mut History, now: Time) {
         let (signer, signed) = (self.signer.clone(), self.signed.0.clone());
-        let first_wallet = history.setting.first_wallet;
-        let sign = move |ids: &[TxId], txs: Vec<(WalletId, TxEip1559, bool)>| {
-            let raws = signer
-                .sign_all(txs.iter().map(|(sender, tx, _)| ((first_wallet + sender).into(), tx)));
+        let sign = move |ids: &[TxId], txs: Vec<(u32, TxEip1559, bool)>| {
+            let raws = signer.sign_all(txs.iter().map(|(sender, tx, _)| ((*sender).into(), tx)));
             let hashes = ids.iter().copied().zip(raws.hashes()).zip(&txs);
             let first = hashes.filter_map(|(hash, (.., is_first))| is_first.then_some(hash));
             // This fails only when the run is over.
@@ -230,10 +229,10 @@ impl Wallets {
             }
             let is_first = tx.sent.is_none();
             tx.sent.get_or_insert(now);
-            Some((tx.sender, unsigned(history, id), is_first))
+            Some((history.dev_wallet_of(id), unsigned(history, id), is_first))
         };
         self.sends.flush_later(SEND, prepare, sign.clone());
-        let again = |id| Some((history.tx(id).sender, unsigned(history, id), false));
+        let again = |id| Some((history.dev_wallet_of(id), unsigned(history, id), false));
         self.resends.flush_later(SEND, again, sign);
     }
 
@@ -504,8 +503,8 @@ impl Wallets {
             self.decide(history, id, false);
             self.give_up(history, id, false);
         }
-        let (number, times) = (outcomes.number.to(), outcomes.times);
-        history.blocks.push(Block { number, seen, included, refused, times });
+        let (number, unlisted, times) = (outcomes.number.to(), outcomes.unlisted(), outcomes.times);
+        history.blocks.push(Block { number, seen, included, unlisted, refused, times });
         None
     }
 

@@ -26,7 +26,8 @@ const BARRED_RETRY_MS: u64 = 1_000;
 /// The longest wait for the copy after a wrong prediction. It is longer than a stagger, so a standby
 /// takes over from a lead whose feed is stuck. With no standby, the lead goes on with its old copy.
 const FRESH_COPY_MS: u64 = 700;
-/// Calls leave this far apart, unless none is in flight or a block has ended.
+/// The lead's calls leave this far apart, unless a block has ended or a call has failed. Each costs every
+/// replica of Harrowgate an entry.
 const SPACING_MS: u64 = 10;
 /// No call leaves while this many are in flight, or while those have this [size](Question::size).
 const MOST_IN_FLIGHT: usize = 48;
@@ -65,6 +66,8 @@ struct Sent {
 pub struct Holds {
     pub predicted: Predicted,
     in_flight: VecDeque<Sent>,
+    /// Until then, the next call of a run that goes well gathers predictions.
+    spaced_until_ms: u64,
     /// The latest run, and whether one of its calls has failed.
     run: u64,
     has_run_failed: bool,
@@ -98,6 +101,11 @@ impl Holds {
         self.round_trip.ms().unwrap_or(0)
     }
 
+    /// How long a call that is ready may still be held back.
+    pub fn spacing_left_ms(&self, now_ms: u64) -> u64 {
+        self.spaced_until_ms.saturating_sub(now_ms)
+    }
+
     /// Whether this builder wrote the list's last entry, which the heartbeat may not yet say.
     pub fn wrote_the_end(&self, chain: &Chain) -> bool {
         self.written == Some(chain.holds())
@@ -114,12 +122,13 @@ impl Holds {
         let (epoch, after) = chain.holds();
         let skipped = self.still_on_their_way(chain);
         let has_notices = Fork::Notices.is_active_in(chain.ledger().active_version);
-        let may_call = match self.in_flight.back() {
-            None => self.retry.is_due(now_ms),
-            Some(last) => {
-                let is_spaced = now_ms >= last.at_ms + SPACING_MS || chain.pending().has_ended();
-                has_notices && leave.is_due && leave.holds_lead && is_spaced && self.has_room()
+        let is_streaming = has_notices && leave.is_due && leave.holds_lead;
+        let is_spaced = now_ms >= self.spaced_until_ms || chain.pending().has_ended();
+        let may_call = match self.in_flight.is_empty() {
+            true => {
+                self.retry.is_due(now_ms) && (is_spaced || !is_streaming || self.has_run_failed)
             }
+            false => is_streaming && is_spaced && self.has_room(),
         };
         let Some(unsent) = chain.predictions().get(skipped as usize..).filter(|_| may_call) else {
             return;
@@ -149,6 +158,7 @@ impl Holds {
             (self.run, self.has_run_failed) = ((self.run + 1).max(now_ms * RUNS_PER_MS), false);
         }
         (self.sent_to, self.stale) = (Some((epoch, to)), None);
+        self.spaced_until_ms = now_ms + SPACING_MS;
         let size = predictions.iter().map(|(question, _)| question.size()).sum();
         let call = ExtendHolds { epoch, after, predictions: predictions.to_vec(), is_caught_up };
         let call = Arc::new(ContinueHolds { call, run: self.run, skipped, versions });

@@ -12,9 +12,10 @@ use kestrel_protocol::judge::FollowSources;
 use tokio::sync::{mpsc, watch};
 
 use super::fingerprints::DiskFingerprints;
+use super::last_post::{self, LastPost};
 use super::stages::Stages;
 use super::{calls::Calls, drain};
-use crate::{Builder, Peers, Reply, Settings, WaitingFor};
+use crate::{Builder, Peers, Reply, Request, Settings, WaitingFor};
 
 /// How often the machine is stepped with no input, for its staggers and retries.
 const TICK: Duration = Duration::from_millis(20);
@@ -38,8 +39,10 @@ pub(super) async fn run(
 ) -> anyhow::Result<()> {
     let settled = DiskFingerprints::open(node.data_dir.join("settled-ids"))?;
     let options = Options { mode: Mode::Speculate, latest_start: None };
-    let Follower { head, inputs, checkpoints, .. } =
-        kestrel_follower::start(&node, options).await?;
+    let Follower { head, inputs, checkpoints, .. } = tokio::select! {
+        started = kestrel_follower::start(&node, options) => started?,
+        never = last_post::repeat(&node) => never,
+    };
     let settings =
         Settings { name: node.name.clone(), provers_per_block: node.provers_per_block.into() };
     let mut chain = Chain::with(head, ChainOptions { keeps_receipts: false, ..Default::default() });
@@ -50,6 +53,7 @@ pub(super) async fn run(
     let driver = Driver {
         holds_lead,
         stages: Stages::default(),
+        last_post: LastPost::spawn(&node),
         builder: Builder::new(chain, Box::new(settled), settings, &Peers::default()),
         sources: node.net.sources_feed(),
         started: (Instant::now(), kestrel_net::unix_ms()),
@@ -73,6 +77,7 @@ struct Driver {
     was_barred: bool,
     chase: Chase,
     stages: Stages,
+    last_post: LastPost,
     holds_lead: watch::Sender<bool>,
 }
 
@@ -82,10 +87,13 @@ impl Driver {
         let (reply_to, mut replies) = mpsc::unbounded_channel::<Reply>();
         let mut deliveries = take_deliveries(&self.node.net);
         let calls = Calls::new(&self.node.net);
-        let mut reported = Instant::now();
+        let (mut reported, mut stepped_ms) = (Instant::now(), 0);
         loop {
             if !self.builder.chain().has_work() {
-                let tick = kestrel_net::next_tick(self.tick());
+                let tick = match self.builder.next_step_in_ms(stepped_ms) {
+                    Some(ms) => tokio::time::sleep(Duration::from_millis(ms)),
+                    None => kestrel_net::next_tick(self.tick()),
+                };
                 tokio::select! {
                     Some(reply) = replies.recv() => self.take_reply(reply),
                     Some(delivery) = deliveries.recv() => self.take_proofs(delivery),
@@ -116,13 +124,17 @@ impl Driver {
                 self.builder.drain();
             }
 
-            let (requests, events) = self.builder.step(self.now_ms())?;
+            stepped_ms = self.now_ms();
+            let (requests, events) = self.builder.step(stepped_ms)?;
             let (now_ms, chain) = (self.now_ms(), self.builder.chain());
             if self.inputs.has_caught_up(chain) {
                 events.iter().for_each(|event| self.stages.on_event(now_ms, event, chain));
                 self.stages.after_step(now_ms, chain, &requests);
             }
             for request in requests {
+                if let Request::Post(post) = &request {
+                    self.last_post.keep(&post.wants);
+                }
                 let (reply, reply_to) = (calls.perform(request), reply_to.clone());
                 tokio::spawn(async move { reply_to.send(reply.await) });
             }

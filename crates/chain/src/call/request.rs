@@ -42,9 +42,12 @@ impl CallRequest {
     /// Whether it is small, and asks for nothing but a call.
     pub fn is_plain(&self) -> bool {
         const MOST_DATA_BYTES: usize = 1_024;
+        /// The client packages list three addresses and keys, for a payment's ID and its deadline.
+        const MOST_LISTED: usize = 8;
+        let listed = self.access_list.iter().map(|entry| 1 + entry.storage_keys.len());
         self.to.is_some()
             && self.data.len() <= MOST_DATA_BYTES
-            && self.access_list.is_empty()
+            && listed.sum::<usize>() <= MOST_LISTED
             && self.authorizations.is_empty()
             && self.overrides.state.is_empty()
             && self.overrides.block.is_empty()

@@ -57,6 +57,7 @@ impl Chain {
         self.logged_proofs.retain(|(position, ..)| *position >= end);
         self.refusals.settle_before(end, &mut self.events);
         self.note_voids_of_head();
+        tracing::debug!(target: "kestrel::blocks", number = self.head.header.number, "final");
         self.events.push(Event::Finalized(self.head.clone()));
         self.is_waiting = false;
         Ok(())

@@ -16,6 +16,7 @@ impl Chain {
         if sealed.proof.is_none() && proof.proves(params.chain_id, parent, hash, &params.prover_key)
         {
             sealed.proof = Some(proof);
+            tracing::debug!(target: "kestrel::blocks", %hash, "proved");
             self.events.push(Event::Proved(hash));
         }
         sealed.proof.is_some()

@@ -46,6 +46,8 @@ impl Chain {
 
     /// Starts to seal the pending block, which has ended, and starts its child.
     pub(super) fn start_seal(&mut self) {
+        let (end_ms, number) = (self.pending.end_ms(), self.tip().header.number + 1);
+        tracing::debug!(target: "kestrel::blocks", number, end_ms, "executed");
         let (mut unsealed, parent) = (self.pending.pass_to_child(), self.tip().clone());
         let (hash, legs) = (unsealed.hash.clone(), std::mem::take(&mut unsealed.outcome.body.legs));
         let (keeps_receipts, waker) = (self.options.keeps_receipts, self.waker.clone());
@@ -66,6 +68,8 @@ impl Chain {
         let Some(Sealing { thread, legs, .. }) = self.sealing.take() else { return };
         let block = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
         let block = Arc::new(Block { legs, ..block });
+        let (number, hash, txs) = (block.header.number, block.hash(), block.txs.len());
+        tracing::debug!(target: "kestrel::blocks", number, %hash, txs, "sealed");
         self.pending.set_parent(block.clone());
         self.refusals.reopen_included(&block, &mut self.events);
         self.events.push(Event::Proposed(block.clone()));

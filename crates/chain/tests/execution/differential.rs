@@ -23,17 +23,17 @@ pub use kestrel_chain::testing::{CONTRACTS, contract};
 
 use crate::harness::assert_same;
 
-fn seeds() -> Range<u64> {
+pub fn seeds() -> Range<u64> {
     let seeds = std::env::var("KESTREL_SEEDS").unwrap_or("0..12".into());
     let (first, end) = seeds.split_once("..").expect("KESTREL_SEEDS is FIRST..END");
     first.parse().unwrap()..end.parse().unwrap()
 }
 
-/// Small enough that a short block freezes and merges many layers.
-fn tuned(rng: &mut StdRng) -> ExecutorKind {
+/// Small enough that a short block fills many layers, or else so large that every wave has room.
+pub fn tuned(rng: &mut StdRng) -> ExecutorKind {
     let batch_steps = *[1, 3, 16, 64].choose(rng).unwrap();
     ExecutorKind::Tuned(Tuning {
-        layer_entries: *[1, 8, 60].choose(rng).unwrap(),
+        layer_entries: *[1, 60, 400, 100_000].choose(rng).unwrap(),
         batch_steps,
         steps_ahead: batch_steps * rng.random_range(2..8),
         always_speculates: rng.random_bool(0.7),
@@ -173,6 +173,11 @@ fn the_fast_executor_makes_the_reference_executors_blocks() {
         "{txs} included, {reverted} of them reverted and {legs} with legs; {refusals} refused"
     );
     assert!([reverted, legs, refusals].iter().all(|count| (txs / 100..txs).contains(count)));
+}
+
+#[test]
+fn it_does_so_too_when_many_records_share_a_timestamp() {
+    seeds().for_each(|seed| compare(seed, &History::in_batches(seed + 1_000, 8, 250, 25)));
 }
 
 #[test]

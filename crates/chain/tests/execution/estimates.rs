@@ -1,9 +1,12 @@
 //! With its estimate, a transaction does what it does with ample gas.
 
 use alloy_consensus::TxEip1559;
-use alloy_primitives::{Address, TxKind, U256};
+use alloy_eips::eip2930::AccessListItem;
+use alloy_primitives::{Address, B256, TxKind, U256};
 use kestrel_chain::testing::{BALANCE, Wallet, unsigned};
-use kestrel_chain::{CallError, CallRequest, StateView, access_list, call, estimate_gas};
+use kestrel_chain::{
+    CallError, CallRequest, StateView, access_list, call, estimate_gas, estimate_lightly,
+};
 use revm::bytecode::OpCode;
 
 use crate::harness::*;
@@ -212,4 +215,18 @@ fn an_access_list_leaves_out_authorities_and_the_recipients_delegate() {
     let accessed = access_list(&chain.params, &*chain.head, &request).unwrap();
     assert_eq!(accessed.list.0, []);
     assert_eq!(accessed.gas_used, call(&chain.params, &*chain.head, &request).unwrap().gas);
+}
+
+#[test]
+fn a_payment_with_an_id_and_a_deadline_gets_the_light_estimate() {
+    let chain = Harness::new();
+    let listing = |keys: &[usize]| {
+        let entry = |&keys| AccessListItem { address: PAYEE, storage_keys: vec![B256::ZERO; keys] };
+        CallRequest { access_list: Vec::from_iter(keys.iter().map(entry)).into(), ..request(PAYEE) }
+    };
+    let request = listing(&[1, 0]);
+    assert!(request.is_plain() && !listing(&[8]).is_plain());
+    let light = estimate_lightly(&chain.params, &*chain.head, &request).unwrap();
+    assert_eq!(light.gas, estimate_gas(&chain.params, &*chain.head, &request).unwrap().gas);
+    assert_eq!(light.gas, 21_000 + 4_300 + 2_400);
 }

@@ -14,6 +14,7 @@ mod fuzzing;
 mod gateway;
 mod harness;
 mod old_versions;
+mod plain_runs;
 mod probe;
 mod properties;
 mod rebuilding;

@@ -6,11 +6,8 @@ use pulp::NullaryFnOnce;
 use pulp::bytemuck::{Pod, Zeroable, cast, cast_slice, pod_read_unaligned};
 
 /// The bytes absorbed between two permutations.
-const RATE: usize = 136;
+const RATE: usize = super::SLACK_BYTES;
 const RATE_WORDS: usize = RATE / 8;
-
-/// The bytes that must follow the last message, so that every block can be read whole.
-pub const SLACK: usize = RATE;
 
 /// The instructions for vectors of `LANES` words. Every method must be `#[inline(always)]`, or each
 /// instruction becomes a call.

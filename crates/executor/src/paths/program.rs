@@ -1,10 +1,16 @@
 //! What a path is made of: steps over registers, each of which is written once.
 
 use alloy_primitives::{Address, I256, U256, keccak256};
-use kestrel_rules::Executed;
+use kestrel_rules::{Executed, words};
 use revm::bytecode::opcode;
 
+/// Those that depend on the state are odd, and the others even. So two paths number the latter alike,
+/// however they differ in the former.
 pub(crate) type Register = u8;
+
+pub(super) fn is_on_state(register: Register) -> bool {
+    register % 2 == 1
+}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Operand {
@@ -13,6 +19,10 @@ pub(super) enum Operand {
 }
 
 impl Operand {
+    pub fn register(&self) -> Option<Register> {
+        if let Self::Register(register) = self { Some(*register) } else { None }
+    }
+
     #[inline]
     pub fn get<'a>(&'a self, registers: &'a [U256]) -> &'a U256 {
         match self {
@@ -72,8 +82,8 @@ impl Binary {
     #[inline]
     pub fn apply(self, a: &U256, b: &U256) -> U256 {
         match self {
-            Self::Add => a.wrapping_add(*b),
-            Self::Sub => a.wrapping_sub(*b),
+            Self::Add => words::wrapping_add(*a, *b),
+            Self::Sub => words::wrapping_sub(*a, *b),
             Self::Mul => a.wrapping_mul(*b),
             Self::Div => a.checked_div(*b).unwrap_or_default(),
             Self::Mod => a.checked_rem(*b).unwrap_or_default(),
@@ -86,12 +96,12 @@ impl Binary {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn holds(self, a: &U256, b: &U256) -> bool {
         match self {
             Self::Eq => a == b,
-            Self::Lt => a < b,
-            Self::Gt => a > b,
+            Self::Lt => words::is_less(*a, *b),
+            Self::Gt => words::is_less(*b, *a),
             Self::Slt => I256::from_raw(*a) < I256::from_raw(*b),
             Self::Sgt => I256::from_raw(*a) > I256::from_raw(*b),
             _ => unreachable!("it is no comparison"),
@@ -142,7 +152,17 @@ impl Text {
     }
 
     pub fn hash(&self, registers: &[U256]) -> U256 {
-        keccak256(self.to_vec(registers)).into()
+        let mut room = [0; 320];
+        let Some(bytes) = room.get_mut(..self.constant.len()) else {
+            return keccak256(self.to_vec(registers)).into();
+        };
+        bytes.copy_from_slice(&self.constant);
+        self.lay_over(bytes, registers);
+        keccak256(bytes).into()
+    }
+
+    pub(super) fn registers(&self) -> impl Iterator<Item = Register> {
+        self.pieces.iter().map(|piece| piece.register)
     }
 
     /// For a text of 32 bytes.
@@ -178,6 +198,24 @@ pub(super) enum Step {
     Guard(bool, Binary, Operand, Operand),
 }
 
+impl Step {
+    /// Those that it computes with. A slot's key is not among them.
+    pub fn operands(&self) -> Vec<Register> {
+        match self {
+            Self::Input(..) | Self::Slot(..) | Self::Code(..) => Vec::new(),
+            Self::Join(_, text) | Self::Hash(_, text) => text.registers().collect(),
+            Self::Binary(_, _, a, b) | Self::Guard(_, _, a, b) => {
+                [a, b].into_iter().filter_map(Operand::register).collect()
+            }
+        }
+    }
+
+    pub fn is_on_state(&self) -> bool {
+        matches!(self, Self::Slot(..) | Self::Code(..))
+            || self.operands().into_iter().any(is_on_state)
+    }
+}
+
 /// A slot that a path reads, and may write.
 pub(super) struct SlotUse {
     pub address: Address,
@@ -186,6 +224,7 @@ pub(super) struct SlotUse {
     pub written: Option<Operand>,
 }
 
+#[derive(PartialEq)]
 pub(super) struct LogShape {
     pub address: Address,
     pub topics: Vec<Operand>,
@@ -215,11 +254,28 @@ pub(crate) struct Path {
     pub(super) gas: Gas,
     /// The first call's result, without its logs and the work of its access list.
     pub(super) first: Executed,
-    /// The steps that depend on the state. `None` if a slot's key, a log or the payout does too.
-    pub(super) on_state: Option<Vec<Step>>,
+    /// Whether no slot's key and no log depends on the state.
+    pub can_be_planned: bool,
+    /// The registers that its contracts' code hashes go to, and then those of its slots.
+    pub reads: Vec<Register>,
+    /// The steps that compute with those.
+    pub(super) on_state: Vec<Step>,
+    /// The other registers that those steps, the writes and the payout need.
+    pub inputs: Vec<Register>,
 }
 
 impl Path {
+    /// Whether a call that has been planned along `other` has the very same plan along this one, so
+    /// that only the state decides between them.
+    pub(super) fn has_plans_of(&self, other: &Self) -> bool {
+        let [own, others] = [self, other].map(|path| {
+            let steps = Vec::from_iter(path.steps.iter().filter(|step| !step.is_on_state()));
+            let slots = Vec::from_iter(path.slots.iter().map(|slot| (slot.address, slot.key)));
+            (steps, slots, &path.contracts, &path.logs, &path.inputs)
+        });
+        own == others
+    }
+
     /// About the memory that it takes.
     pub(super) fn bytes(&self) -> usize {
         let texts = self.steps.iter().filter_map(|step| match step {

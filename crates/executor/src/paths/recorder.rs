@@ -5,6 +5,7 @@
 
 mod storage;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use alloy_consensus::{Transaction, TxEnvelope};
@@ -18,7 +19,7 @@ use revm::interpreter::{CallInputs, CallOutcome, Interpreter};
 use revm::state::EvmState;
 use revm::{InspectEvm, Inspector};
 
-use super::program::{Binary, Gas, Input, LogShape, Path, Step};
+use super::program::{Binary, Gas, Input, LogShape, Operand, Path, Step, is_on_state};
 use super::replay::Call;
 use super::symbols::{Byte, Expression, Symbols, Word, ZERO};
 use crate::coin::work_of_list;
@@ -402,24 +403,36 @@ impl<'a> Recorder<'a> {
         let logs: Vec<_> = logs.into_iter().map(shape).collect::<Option<_>>()?;
         let slots = storage.finish(&mut symbols)?;
         let keys = slots.iter().map(|slot| &slot.key);
-        let topics = logs.iter().flat_map(|log| &log.topics);
-        let can_mend =
-            !topics.chain(keys).chain([&payout]).any(|operand| symbols.depends_on_state(operand))
-                && !logs.iter().any(|log| symbols.text_depends_on_state(&log.data));
-        let contracts = symbols.steps.iter().filter_map(|step| match step {
-            Step::Code(_, address) => Some(*address),
+        let operands = logs.iter().flat_map(|log| &log.topics).chain(keys);
+        let data = logs.iter().flat_map(|log| log.data.registers());
+        let can_be_planned = !operands.filter_map(Operand::register).chain(data).any(is_on_state);
+        let (registers, steps) = (symbols.registers(), symbols.steps);
+        let codes = steps.iter().filter_map(|step| match *step {
+            Step::Code(register, address) => Some((register, address)),
             _ => None,
         });
+        let (mut reads, contracts): (Vec<_>, _) = codes.unzip();
+        reads.extend(slots.iter().map(|slot| slot.found));
+        let computes = |step: &&Step| step.operands().into_iter().any(is_on_state);
+        let on_state = Vec::from_iter(steps.iter().filter(computes).cloned());
+        let results = slots.iter().filter_map(|slot| slot.written).chain([payout]);
+        let needed = on_state.iter().flat_map(Step::operands);
+        let needed = needed.chain(results.filter_map(|operand| operand.register()));
+        let inputs = BTreeSet::from_iter(needed.filter(|register| !is_on_state(*register)));
+        let (inputs, gas) = (Vec::from_iter(inputs), gas?);
         Some(Path {
-            registers: symbols.registers(),
-            contracts: contracts.collect(),
-            steps: symbols.steps,
-            on_state: can_mend.then_some(symbols.on_state),
+            steps,
+            registers,
+            contracts,
             slots,
             logs,
             payout,
-            gas: gas?,
+            gas,
             first,
+            can_be_planned,
+            reads,
+            on_state,
+            inputs,
         })
     }
 }

@@ -3,16 +3,20 @@
 use std::sync::Arc;
 
 use alloy_consensus::{Transaction, TxEnvelope};
-use alloy_primitives::{Address, B256, Log, U256};
-use kestrel_rules::{BlockEnv, Executed, evm};
+use alloy_primitives::{Address, U256};
+use kestrel_rules::BlockEnv;
 
-use super::program::{Input, Path, Register, Step, Text};
-use crate::coin::{Coin, access_list, work_of_list};
-use crate::layer::Slot;
-use crate::overlay::{Access, Trace};
+use super::program::{Input, Path, Register, Step, Text, is_on_state};
+use crate::cells::CellId;
+use crate::layer::{Layer, Slot};
 
+/// The executing thread tries at most this many other paths for a call that leaves the one it was planned on.
+const MOST_SIBLINGS: usize = 7;
 /// A tree that has this many starts again, since most may be of no more use.
 const MOST_PATHS: usize = 128;
+
+/// All that a path can use.
+pub(crate) type Registers = [U256; 1 << Register::BITS];
 
 /// The paths of one kind of call. They share their steps up to the first guard at which they part.
 #[derive(Clone)]
@@ -26,6 +30,8 @@ struct Branch {
     path: Arc<Path>,
     /// For each step, a later branch with the same steps before it, to try if this one's guard fails.
     otherwise: Vec<Option<u8>>,
+    /// Others that have the same plans. A token has one for a new holder, and one for a balance that is emptied.
+    siblings: Vec<u8>,
 }
 
 pub(crate) struct Call<'a> {
@@ -54,10 +60,21 @@ impl<'a> Call<'a> {
     }
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(crate) struct Cursor {
-    branch: u8,
+    pub branch: u8,
     step: u16,
+    is_hopeful: bool,
+    /// Whether it has gone past a guard that failed.
+    pub is_hoped_for: bool,
+}
+
+impl Cursor {
+    /// One that `is_hopeful` stays on its path if a guard on the state would take it off all of them.
+    /// It is then only good for a plan, since [`Tree::finish`] tests those guards again.
+    pub fn new(is_hopeful: bool) -> Self {
+        Self { branch: 0, step: 0, is_hopeful, is_hoped_for: false }
+    }
 }
 
 /// What the caller must put in a register before it resumes, or the path that the call has taken.
@@ -71,14 +88,15 @@ pub(crate) enum Stop<'a> {
 impl Tree {
     pub(super) fn of(path: Arc<Path>) -> Self {
         let registers = path.registers;
-        Self { branches: vec![Branch { otherwise: vec![None; path.steps.len()], path }], registers }
+        let branch = Branch { otherwise: vec![None; path.steps.len()], path, siblings: Vec::new() };
+        Self { branches: vec![branch], registers }
     }
 
     /// `None` if it has that path already.
     pub(super) fn with(&self, path: Arc<Path>) -> Option<Self> {
         let mut branch = 0;
         let step = loop {
-            let Branch { path: known, otherwise } = &self.branches[branch];
+            let Branch { path: known, otherwise, .. } = &self.branches[branch];
             let step = known.steps.iter().zip(&path.steps).position(|(a, b)| a != b)?;
             match otherwise[step] {
                 Some(later) => branch = later.into(),
@@ -90,8 +108,43 @@ impl Tree {
             tree.branches.splice(..0, self.branches.iter().cloned());
             tree.branches[branch].otherwise[step] = Some(self.branches.len() as u8);
             tree.registers = tree.registers.max(self.registers);
+            let (new, known) = tree.branches.split_last_mut()?;
+            let number = known.len() as u8;
+            for (other, known) in (0..).zip(known).filter(|it| it.1.path.has_plans_of(&new.path)) {
+                known.siblings.extend((known.siblings.len() < MOST_SIBLINGS).then_some(number));
+                new.siblings.extend((new.siblings.len() < MOST_SIBLINGS).then_some(other));
+            }
         }
         Some(tree)
+    }
+
+    #[inline]
+    pub fn path(&self, branch: u8) -> &Path {
+        &self.branches[usize::from(branch)].path
+    }
+
+    /// Takes the steps on the state, for a call that was planned along `branch`, and returns the path that
+    /// it takes now. `inputs` and `cells` start with those of [`Path::inputs`] and [`Path::reads`].
+    #[inline]
+    pub fn finish(
+        &self,
+        branch: u8,
+        (inputs, registers): (&[U256], &mut Registers),
+        (layer, cells): (&Layer, &[CellId]),
+    ) -> Option<&Path> {
+        let Branch { path, siblings, .. } = &self.branches[usize::from(branch)];
+        path.inputs.iter().zip(inputs).for_each(|(own, word)| registers[usize::from(*own)] = *word);
+        let mut paths = [&**path].into_iter().chain(siblings.iter().map(|it| self.path(*it)));
+        paths.find(|path| {
+            for (index, (own, cell)) in path.reads.iter().zip(cells).enumerate() {
+                let value = layer.cells.get(*cell).value();
+                registers[usize::from(*own)] = match index < path.contracts.len() {
+                    true => layer.code_hash(&value).into(),
+                    false => value.word,
+                };
+            }
+            path.on_state.iter().all(|step| compute(step, registers))
+        })
     }
 
     /// How many a call needs.
@@ -124,13 +177,24 @@ impl Tree {
                 }
                 Step::Code(register, address) => return Some(Stop::Code(*register, *address)),
                 step if compute(step, registers) => {}
-                _ => {
-                    *cursor = Cursor { branch: branch.otherwise[at]?, step: at as u16 };
-                    branch = &self.branches[usize::from(cursor.branch)];
-                }
+                step => match branch.otherwise[at] {
+                    Some(other) => {
+                        (cursor.branch, cursor.step) = (other, at as u16);
+                        branch = &self.branches[usize::from(other)];
+                    }
+                    None if cursor.is_hopeful && is_guard_on_state(step) => {
+                        cursor.is_hoped_for = true;
+                    }
+                    None => return None,
+                },
             }
         }
     }
+}
+
+fn is_guard_on_state(step: &Step) -> bool {
+    let Step::Guard(_, _, a, b) = step else { return false };
+    [a, b].into_iter().filter_map(|operand| operand.register()).any(is_on_state)
 }
 
 /// Takes a step that needs only the registers. False for a guard that fails.
@@ -149,63 +213,4 @@ fn compute(step: &Step, registers: &mut [U256]) -> bool {
     };
     registers[usize::from(*register)] = value;
     true
-}
-
-impl Path {
-    /// What a call that has come to this path's end does, if its gas and its access list allow.
-    pub fn result(
-        &self,
-        registers: &[U256],
-        env: &BlockEnv,
-        sender: Address,
-        tx: &TxEnvelope,
-    ) -> Option<(Executed, Coin)> {
-        // Such an account would be warm, and so might its slots.
-        if access_list(tx).iter().any(|item| self.contracts.contains(&item.address)) {
-            return None;
-        }
-        let initial = evm::initial_gas(tx);
-        (initial.initial_total_gas() + self.gas.needed <= tx.gas_limit()).then_some(())?;
-        let gas_used = evm::gas_used(initial, self.gas.spent, self.gas.refund);
-        let logs = self.logs.iter().map(|log| {
-            let topics = log.topics.iter().map(|topic| B256::from(*topic.get(registers)));
-            Log::new_unchecked(log.address, topics.collect(), log.data.to_vec(registers).into())
-        });
-        let mut executed = self.first.again(gas_used, logs.collect());
-        executed.work += work_of_list(tx)?;
-        let coin =
-            Coin::new(env, [sender, self.contracts[0]], tx, gas_used, *self.payout.get(registers));
-        coin.record(&mut executed);
-        Some((executed, coin))
-    }
-
-    /// Appends what the call has read and is to write.
-    pub fn list_slots(&self, registers: &[U256], all: &mut Vec<Access<Slot>>) {
-        all.extend(self.slots.iter().map(|slot| Access {
-            key: (slot.address, *slot.key.get(registers)).into(),
-            found: registers[usize::from(slot.found)],
-            written: slot.written.as_ref().map(|value| *value.get(registers)),
-        }));
-    }
-
-    /// Works out the writes to storage again, for a call that came to this path's end on an older state.
-    /// `trace` has its sender, [`Path::contracts`] and [`Path::list_slots`], with their present values.
-    /// `None` if it would take another path now, or have another [result](Path::result).
-    #[inline]
-    pub fn mend(&self, registers: &mut [U256], trace: &mut Trace) -> Option<()> {
-        let (mut contracts, mut slots) = (trace.accounts[1..].iter(), trace.slots.iter());
-        for step in self.on_state.as_ref()? {
-            match step {
-                Step::Slot(register, ..) => registers[usize::from(*register)] = slots.next()?.found,
-                Step::Code(register, _) => {
-                    registers[usize::from(*register)] = contracts.next()?.found.code_hash.into();
-                }
-                step => compute(step, registers).then_some(())?,
-            }
-        }
-        for (access, slot) in trace.slots.iter_mut().zip(&self.slots) {
-            access.written = slot.written.as_ref().map(|value| *value.get(registers));
-        }
-        Some(())
-    }
 }

@@ -7,7 +7,7 @@
 use alloy_primitives::map::HashMap;
 use alloy_primitives::{Address, U256};
 
-use super::program::{Binary, Input, Operand, Piece, Register, Step, Text};
+use super::program::{Binary, Input, Operand, Piece, Register, Step, Text, is_on_state};
 
 const MOST_NODES: usize = 1_024;
 const MOST_STEPS: usize = 400;
@@ -51,10 +51,8 @@ pub(super) struct Symbols {
     nodes: Vec<Node>,
     numbers: HashMap<Expression, u16>,
     pub steps: Vec<Step>,
-    /// Those of the steps that depend on the state.
-    pub on_state: Vec<Step>,
-    /// For each register, whether it does.
-    is_on_state: Vec<bool>,
+    /// How many even and odd registers they use.
+    registers: [usize; 2],
 }
 
 impl Symbols {
@@ -176,8 +174,7 @@ impl Symbols {
             self.guard(a)?;
         } else {
             let operands = [self.operand(a)?, self.operand(b)?];
-            let is_on_state = operands.iter().any(|it| self.depends_on_state(it));
-            self.push(Step::Guard(result, op, operands[0], operands[1]), is_on_state)?;
+            self.push(Step::Guard(result, op, operands[0], operands[1]))?;
         }
         let is_now_known = op == Binary::Eq && result && self.is_known(b);
         for word in [Some(test), is_now_known.then_some(a)] {
@@ -188,22 +185,20 @@ impl Symbols {
         Some(())
     }
 
-    fn push(&mut self, step: Step, is_on_state: bool) -> Option<()> {
-        self.on_state.extend(is_on_state.then(|| step.clone()));
+    fn push(&mut self, step: Step) -> Option<()> {
         self.steps.push(step);
         (self.steps.len() <= MOST_STEPS).then_some(())
     }
 
     pub fn registers(&self) -> usize {
-        self.is_on_state.len()
+        2 * self.registers[0].max(self.registers[1])
     }
 
-    pub fn depends_on_state(&self, operand: &Operand) -> bool {
-        matches!(operand, Operand::Register(register) if self.is_on_state[usize::from(*register)])
-    }
-
-    pub fn text_depends_on_state(&self, text: &Text) -> bool {
-        text.pieces.iter().any(|piece| self.is_on_state[usize::from(piece.register)])
+    /// A new register, for a word that depends on the state if any of `operands` does.
+    fn next(&mut self, mut operands: impl Iterator<Item = Register>) -> Option<Register> {
+        let parity = usize::from(operands.any(is_on_state));
+        self.registers[parity] += 1;
+        (2 * (self.registers[parity] - 1) + parity).try_into().ok()
     }
 
     /// Adds the steps that work `word` out, unless they are there.
@@ -220,32 +215,37 @@ impl Symbols {
             return *register;
         }
         // Its operands come first, and take registers of their own.
-        let next = |this: &Self| Register::try_from(this.registers()).ok();
-        let (step, is_on_state) = match expression.clone() {
-            Expression::Input(input) => (Step::Input(next(self)?, input), false),
+        const OF_STATE: [Register; 1] = [1];
+        let own;
+        let step = match expression.clone() {
+            Expression::Input(input) => {
+                own = self.next([].into_iter())?;
+                Step::Input(own, input)
+            }
             Expression::Binary(op, a, b) => {
                 let (a, b) = (self.operand(a)?, self.operand(b)?);
-                let is_on_state = self.depends_on_state(&a) || self.depends_on_state(&b);
-                (Step::Binary(next(self)?, op, a, b), is_on_state)
+                own = self.next([a, b].iter().filter_map(Operand::register))?;
+                Step::Binary(own, op, a, b)
             }
             ref expression @ (Expression::Join(ref bytes) | Expression::Hash(ref bytes)) => {
                 let text = self.text(bytes)?;
-                let is_on_state = self.text_depends_on_state(&text);
+                own = self.next(text.registers())?;
                 let step =
                     if let Expression::Join(_) = expression { Step::Join } else { Step::Hash };
-                (step(next(self)?, text), is_on_state)
+                step(own, text)
             }
             Expression::Slot(address, key) => {
                 let key = self.operand(key)?;
-                (Step::Slot(next(self)?, address, key), true)
+                own = self.next(OF_STATE.into_iter())?;
+                Step::Slot(own, address, key)
             }
-            Expression::Code(address) => (Step::Code(next(self)?, address), true),
+            Expression::Code(address) => {
+                own = self.next(OF_STATE.into_iter())?;
+                Step::Code(own, address)
+            }
         };
-        let register = next(self);
-        self.nodes[usize::from(number)].register = register;
-        self.is_on_state.push(is_on_state);
-        self.push(step, is_on_state)?;
-        register
+        self.nodes[usize::from(number)].register = Some(own);
+        self.push(step).map(|()| own)
     }
 
     pub fn text(&mut self, bytes: &[Byte]) -> Option<Text> {

@@ -17,7 +17,7 @@ sol! {
     function setFrozen(address holder, bool value);
 }
 
-const TOKEN: Address = Address::repeat_byte(0x70);
+pub const TOKEN: Address = Address::repeat_byte(0x70);
 const IMPLEMENTATION: Address = Address::repeat_byte(0x71);
 
 macro_rules! compiled {
@@ -32,9 +32,10 @@ fn balance_slot(holder: Address) -> U256 {
 
 /// The last is behind a proxy.
 const TOKENS: usize = 5;
+pub const PLAIN: usize = 2;
 const OPAQUE: usize = 3;
 
-fn with_token(seed: u64, which: usize) -> Twins {
+pub fn with_token(seed: u64, which: usize) -> Twins {
     let codes: [_; TOKENS] = [
         compiled!("DevToken"),
         compiled!("UnknownToken"),

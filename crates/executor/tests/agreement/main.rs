@@ -4,3 +4,4 @@
 mod contracts;
 mod programs;
 mod twins;
+mod waves;

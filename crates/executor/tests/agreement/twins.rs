@@ -20,6 +20,7 @@ use rand::prelude::*;
 
 pub const PRICE: u128 = 1_000_000_000;
 pub const AMPLE_GAS: u64 = 400_000;
+const ROOMY: usize = 100_000;
 pub const RICH: u128 = 1 << 100;
 
 pub fn seeds(count: u64) -> Range<u64> {
@@ -37,6 +38,8 @@ pub struct Twins {
     pub env: BlockEnv,
     /// How many transactions needed no EVM, as a mean over the ways in which they ran.
     pub without_evm: f64,
+    /// How many had no plan or speculation that served them, where there was room for all.
+    pub unplanned: u64,
     state: State,
     reference: Serial,
     /// The present block's transactions, each with what the reference made of it.
@@ -62,6 +65,7 @@ impl Twins {
             state,
             block: vec![],
             without_evm: 0.0,
+            unplanned: 0,
         };
         (0..8).for_each(|index| twins.set(wallet(index), U256::from(RICH), &[], Vec::new()));
         twins
@@ -189,26 +193,49 @@ impl Twins {
         let (block, after) =
             (std::mem::take(&mut self.block), self.state.apply(&self.reference.changes()));
         let steps = Vec::from_iter(block.iter().map(|(step, _)| step));
-        let mut ways = [(false, false), (true, true), (true, false)];
+        let mut ways =
+            [(false, false, false), (true, true, true), (true, true, false), (true, false, false)];
         ways.shuffle(&mut self.rng);
-        for (is_hinted, always_speculates) in ways {
+        for (is_hinted, always_speculates, has_room) in ways {
             let batch_steps = *[3, 16, 64].choose(&mut self.rng).unwrap();
             let tuning = Tuning {
-                layer_entries: *[1, 8, 4096].choose(&mut self.rng).unwrap(),
+                layer_entries: if has_room {
+                    ROOMY
+                } else {
+                    *[8, 300, ROOMY].choose(&mut self.rng).unwrap()
+                },
                 batch_steps,
                 steps_ahead: 4 * batch_steps,
                 always_speculates,
                 price_of_learning: 0,
             };
             let mut fast = Fast::new(Arc::new(self.state.clone().into()), self.env.clone(), tuning);
+            let (mut snapshots, watched) =
+                (Vec::new(), [wallet(0), wallet(5), self.env.params.operator]);
             for (index, (step, expected)) in block.iter().enumerate() {
                 let tx = step.tx().unwrap();
                 if is_hinted {
                     fast.hint(tx.position, &steps[index..]);
                 }
-                let result = format!("{:?}", run(&mut fast, tx));
+                let result = fast.execute(tx, LARGE);
+                // A transaction may wait for its answer while the state so far is hashed, or read.
+                if !has_room && self.rng.random_ratio(1, 100) {
+                    fast.unhashed();
+                }
+                if self.rng.random_ratio(1, 30) {
+                    let snapshot = fast.snapshot().in_block(self.env.clone());
+                    snapshots.push((snapshot, watched.map(|it| fast.account(it))));
+                }
+                let result = format!("{:?}", result.inspect(|_| fast.commit()));
                 assert_eq!(result, *expected, "{tuning:?}, {}: {:?}", tx.sender, tx.envelope());
             }
+            for (snapshot, expected) in snapshots {
+                assert_eq!(
+                    watched.map(|it| kestrel_rules::StateView::account(&snapshot, it)),
+                    expected
+                );
+            }
+            self.unplanned += if has_room { block.len() as u64 - fast.as_planned() } else { 0 };
             self.without_evm += fast.without_evm() as f64 / ways.len() as f64;
             assert_eq!(fast.unhashed().state().root(), after.root(), "{tuning:?}");
         }

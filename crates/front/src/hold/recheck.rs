@@ -63,7 +63,7 @@ impl Recheck {
             }
             // No recovery accepts a transaction, but one may have lost the other that took its nonce.
             Err(Error::Rejected(it)) => !matches!(it.reason, NonceTooLow | NoncePending),
-            Err(error) => matches!(error, Error::Overloaded(..)),
+            Err(error) => matches!(error, Error::Overloaded(..) | Error::CutOff(_)),
         }
     }
 }

@@ -8,7 +8,7 @@ use kestrel_admission::{
     jsonrpc::{Answer, Encoded, Json},
 };
 use kestrel_rpc_types::{
-    error::{Error, LOCAL_FAULT, UNAVAILABLE, left_behind},
+    error::{Error, LOCAL_FAULT, UNAVAILABLE, is_crowded, left_behind},
     wire::{Failure, Told, Topic, json_of},
 };
 use parking_lot::Mutex;
@@ -102,8 +102,8 @@ impl Shared {
                 (answers.into_iter().map(|it| Ok(json_of(it?)?.into())).collect(), stale_head)
             }
             Told::LongGroup { stale_head } => {
-                let text = assemble(&mut question).await?;
-                let answers: Vec<Result<Json, Failure>> = serde_json::from_str(text.get()).ok()?;
+                let text = assemble_text(&mut question).await?;
+                let answers: Vec<Result<Json, Failure>> = serde_json::from_str(&text).ok()?;
                 (answers.into_iter().map(|it| Ok(it?.into())).collect(), stale_head)
             }
             Told::Long { is_failure: true, stale_head, .. } => {
@@ -134,13 +134,17 @@ impl Shared {
 }
 
 async fn assemble(question: &mut Question) -> Option<Json> {
+    json_of(assemble_text(question).await?).ok()
+}
+
+async fn assemble_text(question: &mut Question) -> Option<String> {
     let mut whole = Vec::new();
     loop {
         question.note_taken(1);
         match question.next().await? {
             Told::Piece { text } => whole.extend_from_slice(&text),
             Told::Read { answers, .. } if answers.is_empty() => {
-                return json_of(String::from_utf8(whole).ok()?).ok();
+                return String::from_utf8(whole).ok();
             }
             _ => return None,
         }
@@ -148,7 +152,9 @@ async fn assemble(question: &mut Question) -> Option<Json> {
 }
 
 pub(super) fn is_unavailable<T>(answer: &Answer<T>) -> bool {
-    answer.as_ref().is_err_and(|error| matches!(error.code(), UNAVAILABLE | LOCAL_FAULT))
+    answer
+        .as_ref()
+        .is_err_and(|error| matches!(error.code(), UNAVAILABLE | LOCAL_FAULT) && !is_crowded(error))
 }
 
 pub(super) fn no_rpc_node() -> Error {

@@ -179,7 +179,8 @@ impl Session {
         };
         let (connection, batch_age) =
             (request.connection_id(), request.batch_began().map(|at| at.elapsed()));
-        let ask = Ask::Open { client: request.client, connection, topic, batch_age };
+        let (client, viewer) = (request.client, request.viewer);
+        let ask = Ask::Open { client, connection, topic, batch_age, viewer };
         self.outbox.send((Asked { id, ask }, place)).ok();
         Question { session: self.clone(), id, inbox, has_reached_client: false }
     }
@@ -248,6 +249,11 @@ impl Question {
 
     pub fn note_taken(&self, count: usize) {
         self.session.send(self.id, Ask::Took { count });
+    }
+
+    /// Takes an [offer](Told::Offered), and says that its pieces are not needed.
+    pub fn decline(&self) {
+        self.session.send(self.id, Ask::Decline);
     }
 
     /// Whether the rpc node keeps something until this is dropped.

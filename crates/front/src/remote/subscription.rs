@@ -1,8 +1,8 @@
 //! A subscription that a front passes on.
 //!
 //! One that follows blocks has the same messages at every rpc node. So when its node goes or lags,
-//! another starts at the block that it had got to, and its client notices nothing. One to statuses ends
-//! instead, since a node that lags would take back what reads have shown.
+//! another starts at the block that it had got to, and its client notices nothing. One to transfers goes
+//! on from its last cursor. One to statuses ends instead, since a node that lags would take back what reads have shown.
 
 use std::{
     sync::Arc,
@@ -17,13 +17,15 @@ use kestrel_admission::{
     jsonrpc::{self, Answer, Push, Sink},
 };
 use kestrel_rpc_types::{
-    methods::STATUS_SUBSCRIPTION,
+    methods::{STATUS_SUBSCRIPTION, TRANSFERS_SUBSCRIPTION},
     wire::{Told, Topic, json_of},
 };
 use serde::Deserialize;
+use serde_json::{Value, json};
 
 use super::{
     Shared,
+    offers::Offered,
     reading::{is_unavailable, no_rpc_node},
     session::{Lag, Question, Session},
 };
@@ -44,9 +46,17 @@ struct Subscription {
     params: Option<String>,
     recovery: u64,
     is_to_statuses: bool,
+    is_to_transfers: bool,
     /// It has had every message of the blocks before this. `None` if it cannot be resumed.
     first_block: Option<u64>,
     last: Option<Place>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct PageEnd {
+    end_cursor: String,
+    through_block: U64,
 }
 
 /// Where a header, a block's outcomes or a log lies in the chain.
@@ -65,15 +75,15 @@ pub(super) async fn start(
     params: Option<String>,
 ) -> Answer<Push> {
     let recovery = shared.data.recovery();
-    let kind = Params::new(params.as_deref()).sequence().next::<String>();
-    let is_to_statuses = kind.is_ok_and(|it| it == STATUS_SUBSCRIPTION);
+    let kind = Params::new(params.as_deref()).sequence().next::<String>().unwrap_or_default();
     let mut new = Subscription {
         shared,
         request,
         method,
         params,
         recovery,
-        is_to_statuses,
+        is_to_statuses: kind == STATUS_SUBSCRIPTION,
+        is_to_transfers: kind == TRANSFERS_SUBSCRIPTION,
         first_block: None,
         last: None,
     };
@@ -86,7 +96,9 @@ pub(super) async fn start(
 impl Subscription {
     async fn open(&self, resume_at: Option<u64>) -> Answer<(Question, Option<u64>)> {
         let (method, params) = (self.method.clone(), self.params.clone());
-        let topic = &Arc::new(Topic::Subscribe { method, params, resume_at, takes_pieces: true });
+        let (takes_pieces, takes_offers) = (true, true);
+        let topic =
+            &Arc::new(Topic::Subscribe { method, params, resume_at, takes_pieces, takes_offers });
         let open = |session: Arc<Session>| async move {
             let mut question = session.ask(&self.request, topic.clone()).await;
             let Told::Subscribed { first_block } = question.next().await? else { return None };
@@ -106,7 +118,7 @@ impl Subscription {
             let least = if self.is_to_statuses { Lag::BehindFront } else { Lag::BehindOthers };
             let (lagging, leaves_lag) = (
                 question.session.until_lagging(least),
-                self.is_to_statuses || self.first_block.is_some(),
+                self.is_to_statuses || self.is_to_transfers || self.first_block.is_some(),
             );
             let (reason, has_failed) = tokio::select! {
                 biased;
@@ -132,7 +144,7 @@ impl Subscription {
     }
 
     async fn pass_on(&mut self, mut question: Question, sink: &Sink) -> String {
-        let (mut taken, mut pieces) = (0, Vec::new());
+        let (mut taken, mut pieces, mut offered) = (0, Vec::new(), None);
         loop {
             let mut next = question.next().now_or_never();
             if taken > 0 && (next.is_none() || taken == TAKEN_AT_ONCE) {
@@ -143,10 +155,25 @@ impl Subscription {
             }
             match next.flatten() {
                 Some(Told::Piece { text }) => pieces.extend_from_slice(&text),
+                Some(Told::Offered { hash }) => {
+                    offered = Some(self.shared.offers.find(hash).await);
+                    if matches!(offered, Some(Offered::Here(_))) {
+                        question.note_taken(std::mem::take(&mut taken));
+                        question.decline();
+                        continue;
+                    }
+                }
                 Some(Told::Pushed { mut message }) => {
                     if !pieces.is_empty() {
                         message =
                             String::from_utf8(std::mem::take(&mut pieces)).unwrap_or_default();
+                    }
+                    match offered.take() {
+                        Some(Offered::Here(shared)) => message = String::from(&*shared),
+                        Some(Offered::Wanted(others)) => {
+                            others.send_replace(Some(Arc::from(message.as_str())));
+                        }
+                        None => {}
                     }
                     if let Err(error) = self.send_if_new(message, sink).await {
                         return error.message().into();
@@ -164,11 +191,25 @@ impl Subscription {
 
     /// If it is dropped before it returns, the message is neither sent nor counted as sent.
     async fn send_if_new(&mut self, message: String, sink: &Sink) -> Answer<()> {
+        if self.is_to_transfers {
+            let end = serde_json::from_str(&message).ok();
+            sink.send(json_of(message)?).await;
+            self.first_block = end.and_then(|end| self.move_cursor(end));
+            return Ok(());
+        }
         let place = self.first_block.and_then(|_| serde_json::from_str(&message).ok());
         if place.is_none() || self.last < place {
             sink.send(json_of(message)?).await;
             self.last = place.or(self.last);
         }
         Ok(())
+    }
+
+    /// Makes the parameters ask for what follows a page, and gives that page's last block.
+    fn move_cursor(&mut self, PageEnd { end_cursor, through_block }: PageEnd) -> Option<u64> {
+        let mut params: Value = serde_json::from_str(self.params.as_ref()?).ok()?;
+        params.get_mut(1)?.as_object_mut()?.insert("cursor".into(), json!(end_cursor));
+        self.params = Some(params.to_string());
+        Some(through_block.to())
     }
 }

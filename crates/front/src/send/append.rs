@@ -45,11 +45,14 @@ const GAP: Duration = Duration::from_millis(4);
 const EXTRA_SLOTS: usize = 128;
 /// After this long with no reply, a wallet does better to try another node.
 const CALL_TIME: Duration = Duration::from_secs(5);
+/// A node fails `/ready` no sooner than this after it is cut off.
+const SILENCE: Duration = Duration::from_millis(500);
 const LOG_IS_FULL: &str = "the log's backlog is at its limit";
 
 pub struct Appender {
     groups: Batcher<Vec<Request>, Vec<Reply>>,
     search: LogSearch,
+    link: Arc<Link>,
 }
 
 struct Request {
@@ -100,20 +103,29 @@ struct Link {
     heard: Mutex<FenceMark>,
     round_trip_ms: AtomicU32,
     call_size: Mutex<CallSize>,
+    /// When the first call since the last reply was made.
+    unanswered_since: Mutex<Option<Instant>>,
 }
 
 impl Appender {
     pub fn spawn(backend: Arc<dyn Backend>, log: Group) -> Self {
         let search = LogSearch::spawn(log.clone());
-        let (next_id, (heard, round_trip_ms, call_size)) =
+        let (next_id, (heard, round_trip_ms, call_size, unanswered_since)) =
             (rand::random::<u32>().into(), Default::default());
-        let link = Link { log, backend, next_id, heard, round_trip_ms, call_size };
+        let link =
+            Link { log, backend, next_id, heard, round_trip_ms, call_size, unanswered_since };
         let link = Arc::new(link);
+        let calling = link.clone();
         let groups = Batcher::spawn_overtaking(Paced(SHAPE, GAP), EXTRA_SLOTS, move |groups| {
-            let (link, (requests, regroup)) = (link.clone(), in_groups(groups));
+            let (link, (requests, regroup)) = (calling.clone(), in_groups(groups));
             async move { regroup(link.append_all(&requests).await) }
         });
-        Self { groups, search }
+        Self { groups, search, link }
+    }
+
+    /// Whether the log has stopped answering this node's appends.
+    pub fn is_unanswered(&self) -> bool {
+        self.link.unanswered_since.lock().is_some_and(|at| at.elapsed() >= SILENCE)
     }
 
     /// Appends the cases that pass. `counted` stays with them until the log has answered.
@@ -276,6 +288,7 @@ impl Link {
         let (started, leader, bytes) =
             (Instant::now(), self.log.leader(), call.txs.raw_bytes as usize);
         let limit = deadline.saturating_duration_since(started).min(CALL_TIME);
+        self.unanswered_since.lock().get_or_insert(started);
         // A call whose bytes keep moving would outlast its own limit.
         let late = |_| Err(CallError::InDoubt("the log has not answered in time".into()));
         let calling = timeout(limit, self.log.call_noting_repeats(call, limit));
@@ -287,6 +300,7 @@ impl Link {
                 return None;
             }
         };
+        *self.unanswered_since.lock() = None;
         let (took, is_void) = (started.elapsed(), reply.answer.is_none());
         if !is_void {
             self.call_size.lock().answered(bytes, took);

@@ -46,6 +46,65 @@ fn only_the_window_stays_and_the_rest_is_read_from_the_archive_by_those_who_may_
     check(&history, 0..170).unwrap();
 }
 
+/// How many of 2,000 absent hashes cannot be ruled out on the disk.
+fn absent_hashes_that_need_the_archive(history: &History) -> usize {
+    let search = |index| earliest(history, outcome(1_000, index).hash, Reach::Disk);
+    (0..2_000).map(search).filter(|found| !matches!(found, Ok(None))).count()
+}
+
+fn until_filtered(history: &History) {
+    until("the filters", || history.contents().parts.iter().all(|it| history.filters.has(it)));
+}
+
+#[test]
+fn an_absent_hash_seldom_needs_the_archive_and_a_restart_keeps_it_so() {
+    let site = archived_site();
+    for is_archive_away in [false, true] {
+        if is_archive_away {
+            fs::rename(site.archive(), site.folder("away")).unwrap();
+        }
+        let (history, _upkeep) = start(site.setup("a"));
+        until_filtered(&history);
+        assert!(absent_hashes_that_need_the_archive(&history) < 40);
+        until("old filters go", || files_under(&site.folder("a/filters")).len() == 7);
+    }
+}
+
+#[test]
+fn no_change_to_a_filter_hides_a_transaction_and_each_is_mended() {
+    let site = archived_site();
+    type Change = fn(Vec<u8>, &[u8]) -> Vec<u8>;
+    let changes: [Change; 5] = [
+        |whole, _| vec![0; whole.len()],
+        |whole, _| whole[..whole.len() - 128].to_vec(),
+        |whole, _| [&whole[128..], &whole[..128]].concat(),
+        |_, _| Vec::new(),
+        |_, other| other.to_vec(),
+    ];
+    let (history, upkeep) = start(site.setup("a"));
+    until_filtered(&history);
+    until("old filters go", || files_under(&site.folder("a/filters")).len() == 7);
+    drop(upkeep);
+    for change in changes {
+        let paths = files_under(&site.folder("a/filters"));
+        let other = fs::read(&paths[0]).unwrap();
+        for path in &paths[1..] {
+            fs::write(path, change(fs::read(path).unwrap(), &other)).unwrap();
+        }
+        let (history, _upkeep) = start(site.setup("a"));
+        until_filtered(&history);
+        check(&history, 0..170).unwrap();
+        until_filtered(&history);
+        assert!(absent_hashes_that_need_the_archive(&history) < 40);
+        for (number, index) in (0..168).flat_map(|it| (0..size(it)).map(move |index| (it, index))) {
+            let entry = Key::tx(outcome(number, index).hash).least_entry();
+            assert!(
+                !history.filters.rule_out(history.contents().part_with(number).unwrap(), entry)
+            );
+        }
+    }
+}
+
 #[test]
 fn the_keys_of_the_window_stay_on_the_disk_when_their_merge_is_due() {
     let site = archived_site();

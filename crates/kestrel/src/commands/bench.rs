@@ -27,7 +27,7 @@ Examples:
   kestrel bench workloads/smoke.toml --cluster .kestrel     against a running devnet
   kestrel bench workloads/harrowgate.toml --flood           beside ill-behaved clients
 
-docs/workloads.md describes the file, and docs/bench.md the report.")]
+docs/bench.md describes the file and the report.")]
 #[command(group = ArgGroup::new("elsewhere").args(["cluster", "ethereum"]).conflicts_with("Shape"))]
 pub struct Args {
     /// The workload, a TOML file

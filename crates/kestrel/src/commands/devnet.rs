@@ -206,17 +206,19 @@ Accounts, funded with 10,000 coins each. Everybody knows these keys.",
     for (index, key) in wallet::DEV_KEYS.into_iter().enumerate() {
         println!("  {index}  {}  {key}", wallet::address_of(key)?);
     }
-    println!(
-        "
-Try, in another terminal:
-  {} status --cluster {}
-  cast send {} --value 1ether --rpc-url {} --private-key {}
-",
-        std::env::args().next().unwrap_or_default(),
-        folder.cluster_file().display(),
-        wallet::address_of(wallet::DEV_KEYS[1])?,
-        cluster.rpc[0],
-        wallet::DEV_KEYS[0],
-    );
+    let (kestrel, file) = (std::env::args().next().unwrap_or_default(), folder.cluster_file());
+    let (file, url, key) = (file.display(), &cluster.rpc[0], wallet::DEV_KEYS[0]);
+    let payee = wallet::address_of(wallet::DEV_KEYS[1])?;
+    if cluster.private {
+        println!(
+            "\nThis chain is private. Account 0 is its officer and auditor, and 8 and 9 are banks."
+        );
+    }
+    println!("\nTry, in another terminal:\n  {kestrel} status --cluster {file}");
+    if cluster.private {
+        let token = format!("KESTREL_KEY={key} {kestrel} access token --cluster {file}");
+        println!("  export ETH_RPC_HEADERS=\"X-Authorization-Token: $({token})\"");
+    }
+    println!("  cast send {payee} --value 1ether --rpc-url {url} --private-key {key}\n");
     Ok(())
 }

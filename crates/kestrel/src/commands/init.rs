@@ -119,7 +119,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
   rsync -arb --files-from={dir}/hosts/HOST.files {dir} HOST:kestrel
   kestrel node --config kestrel/nodes/NAME/config.toml
   kestrel bootstrap --cluster {dir}/cluster.json
-  kestrel status --cluster {dir}/cluster.json"
+  kestrel status --cluster {dir}/cluster.json
+A participant that made its own keys must put them beside each of its verifiers' config.toml first."
     );
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! One file for each command.
 
+pub mod access;
 pub mod archive;
 pub mod audit;
 pub mod backup;

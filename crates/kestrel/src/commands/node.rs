@@ -118,6 +118,7 @@ async fn until_alarm(
         kestrel_view::serve_undone_refusals(&node);
     }
     if node.health.alarm().is_some() {
+        kestrel_verifier::show_keys(&node);
         node.net.spawn(kestrel_verifier::keep_mandate_suspended(node.clone()));
         if is_follower {
             kestrel_follower::until_restored(&node).await;

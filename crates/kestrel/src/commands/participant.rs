@@ -29,7 +29,7 @@ Examples:
   kestrel participant deputies --config verifier-1/config.toml --any 2 --of alder,birch,cedar
   kestrel participant deputies --config verifier-1/config.toml --any 0         end the mandate
 
-docs/mandates.md says what a mandate gives up.")]
+docs/administration.md#mandates says what a mandate gives up.")]
 pub struct Args {
     #[command(subcommand)]
     command: Command,

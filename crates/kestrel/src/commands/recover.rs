@@ -33,7 +33,11 @@ pub(super) const REVIEW: &str = "Harrowgate is closed for review, and no block o
     officers rejoin, and the banks revoke and reduce again and then rejoin. Redo every lost blocking, \
     pay-in, pay-out, admission, retirement, close of a day, freeze and amendment, and every lost \
     change of keys or confirmers. Then run `kestrel operator reopen`, which freezes each bank that \
-    has yet to rejoin. docs/backups.md has the steps.";
+    has yet to rejoin. docs/recovery.md has the steps.";
+/// What the operator must know before it forces the log.
+const EXPIRIES: &str = "On a chain with deadlines, no block opens after a forced log until Harrowgate has read \
+    from every rpc node and the archive what had expired. So leave the rpc nodes' folders in place until \
+    `kestrel operator reopen` succeeds. It names whatever is missing.";
 const POLL: Duration = Duration::from_millis(200);
 
 /// The flags that come with `--force`.
@@ -74,6 +78,8 @@ pub async fn running_replicas(cluster: Cluster, force: Option<Force>) -> anyhow:
         }
         if *role == Role::Ledger {
             println!("After a forced recovery, {REVIEW}");
+        } else {
+            println!("{EXPIRIES}");
         }
     }
     if let Some((role, _)) = halted.iter().find(|(_, group)| !group.can_go_on()) {
@@ -222,7 +228,7 @@ fn check_for_upsets(halted: &[(Role, GroupSurvey)]) -> anyhow::Result<()> {
          1. Stop every replica of that group.\n\
          2. Remove those that are gone for good from the topology, with `kestrel init --lost`.\n\
          3. Run `kestrel replica recover --config FILE --force` on the replica with the newest log.{flag}\n\
-         4. Start it, and then the others.",
+         4. Move the others' data folders aside, and start them all.",
         upsets.join(". ")
     );
     Ok(())
@@ -291,7 +297,11 @@ fn print_replicas(group: &GroupSurvey, statuses: &[Status]) {
 /// What going on would keep and could lose, a sentence to a line.
 fn risk(group: &GroupSurvey) -> Vec<String> {
     let Some((name, Some(last))) = group.newest().map(|(name, best)| (name, best.last())) else {
-        return vec!["No replica that answers has any of the group's data.".into()];
+        return vec![
+            "No replica that answers has any of the group's data. If every disk is lost, use \
+             `kestrel restore` with the archive or a backup."
+                .into(),
+        ];
     };
     let would_win = group.upset().is_none();
     let source = match would_win {
@@ -365,11 +375,9 @@ pub async fn stopped_replica(
             _ => admin::force_recovery::<Ledger>(data_dir),
         }?;
         println!(
-            "At its next start it bootstraps the {role} group anew. Start it first, and then every \
-             other {role} node in the topology. It waits for all of them, and they will drop their \
-             data and copy {name}'s. Move aside the data folder of any that has an alarm.\n\
-             The order lapses if {name} does not start within ten minutes, or if the others take a \
-             write before that."
+            "Move aside the data folder of every other {role} node, and start them all within an \
+             hour. {name} waits until each that the topology lists runs on an empty folder, and then \
+             starts the group anew. To call this off, move {name}'s folder aside instead."
         );
     } else {
         println!(
@@ -380,6 +388,8 @@ pub async fn stopped_replica(
     }
     if *role == Role::Ledger {
         println!("After a forced recovery, {REVIEW}");
+    } else {
+        println!("{EXPIRIES}");
     }
     Ok(())
 }

@@ -8,7 +8,7 @@ use kestrel_protocol::mandates::FEWEST_PARTICIPANTS;
 use kestrel_protocol::money::{Currency, Decimals};
 use serde::{Deserialize, Serialize};
 
-use crate::deploy::{Banks, ChainSpec, Folder, Millis, MillisRange};
+use crate::deploy::{AccessSpec, Banks, ChainSpec, Folder, Millis, MillisRange};
 
 pub(super) const FILE: &str = "devnet.json";
 const VERSION: u32 = 1;
@@ -85,6 +85,9 @@ pub struct Flags {
     #[arg(long, value_name = "BOOL", help_heading = "History")]
     wallet_index: Option<bool>,
 
+    /// Each wallet and bank sees only its own business, and every call needs a token (see docs/private.md)
+    #[arg(long, help_heading = GENESIS)]
+    private: bool,
     /// Participants that must confirm every block [default: 3]
     #[arg(long, value_name = "N", help_heading = GENESIS, value_parser = value_parser!(u16).range(1..))]
     confirmers: Option<u16>,
@@ -315,6 +318,8 @@ impl Settings {
         Self {
             version: VERSION,
             chain: ChainSpec {
+                private: flags.private.then_some(true).or(self.chain.private),
+                access: if flags.private { AccessSpec::for_devnet() } else { self.chain.access },
                 banks: flags.banks.map_or(self.chain.banks, Banks::Numbered),
                 dev_wallets: flags.wallets.unwrap_or(self.chain.dev_wallets),
                 block_time: flags.block_time.unwrap_or(self.chain.block_time),

@@ -110,21 +110,24 @@ async fn history_outlasts_the_window_and_a_bad_archive_costs_only_disk() {
         json!({ "commandId": UNREAD, "recipient": "bank-02", "amount": "0x1", "drawer": "any" });
     let bank = &net.client.cluster.banks[0].token;
     let _: Value = net.client.ledger(bank, "harrowgate_createAllocation", offer).await.unwrap();
-    let load = Load::start(&net.client).await;
-    load.verify(&net.client).await;
-    // This one's checkpoint will be older than the window.
-    net.kill("verifier-1").await;
 
     // An object that is damaged while the replicas still have it is mended before they drop theirs.
+    // The load may take longer than the window, so this does not wait for it.
     let is_whole = |path: &PathBuf| {
         !path.to_string_lossy().contains('#') && path.parent().unwrap().ends_with("log")
     };
-    let first =
-        eventually("an upload", async || files_under(&archive).into_iter().filter(is_whole).nth(1))
-            .await;
-    let first = files_under(first.parent().unwrap()).into_iter().find(is_whole).unwrap();
-    let whole = fs::read(&first).unwrap();
-    flip_a_bit(&first);
+    let damage = async {
+        let second = async || files_under(&archive).into_iter().filter(is_whole).nth(1);
+        let second = eventually("an upload", second).await;
+        let first = files_under(second.parent().unwrap()).into_iter().find(is_whole).unwrap();
+        let whole = fs::read(&first).unwrap();
+        flip_a_bit(&first);
+        (first, whole)
+    };
+    let load = async { Load::start(&net.client).await.verify(&net.client).await };
+    let ((first, whole), _) = tokio::join!(damage, load);
+    // This one's checkpoint will be older than the window.
+    net.kill("verifier-1").await;
     until_dropped_everywhere(&net).await;
     assert!(fs::read(&first).unwrap() == whole);
 

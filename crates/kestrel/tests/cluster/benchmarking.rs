@@ -183,7 +183,9 @@ async fn generators_that_share_a_workload_each_reconcile_their_part() {
     let devnet = Devnet::start(&[]).await;
     let home = devnet.home();
     let play = async |share: u8, start_s: u64| {
-        let shared = format!("--share {share}/2 --start-at {start_s} --json {share}.json");
+        let shared = format!(
+            "--share {share}/2 --start-at {start_s} --json {share}.json --history {share}.jsonl"
+        );
         let args = "bench w.toml --cluster .kestrel".split(' ').chain(shared.split(' '));
         kestrel(home, &Vec::from_iter(args)).await
     };
@@ -202,6 +204,10 @@ async fn generators_that_share_a_workload_each_reconcile_their_part() {
         let report = std::fs::read(home.join(format!("{share}.json"))).unwrap();
         let report: Value = serde_json::from_slice(&report).unwrap();
         assert!(report["legsSettled"].as_u64().unwrap() > 0);
+        let history = std::fs::read_to_string(home.join(format!("{share}.jsonl"))).unwrap();
+        let mut blocks = history.lines().filter(|line| line.starts_with(r#"["block","#));
+        assert!(blocks.clone().any(|block| !block.contains(r#""unlisted":0"#)));
+        assert!(blocks.all(|block| !block.contains(r#""tx":null"#)), "it was sent the other's");
     }
 }
 

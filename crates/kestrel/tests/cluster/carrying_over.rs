@@ -530,6 +530,11 @@ async fn a_confirmer_stays_removed_if_both_officers_had_removed_it() {
         None
     })
     .await;
+    // It has no verifier to show its key.
+    run(&hosts, "operator reopen --confirm-end").await.failed_naming(&["1, such as cedar"]);
+    let key = B256::from(SecretKey::from(B256::repeat_byte(2)).public());
+    let asked = run(&hosts, &format!("operator set-confirmer cedar {key} --unchecked")).await;
+    hosts.approve(&asked, &["--unchecked"]).await.succeeded();
     run(&hosts, "operator reopen --confirm-end").await.succeeded();
     let listed = run(&hosts, "operator confirmers").await.succeeded();
     assert!(!listed.contains("birch") && listed.contains("cedar"), "{listed}");
@@ -559,7 +564,10 @@ async fn a_chain_restored_at_version_5_reopens_with_no_old_right_once_version_6_
     assert!(refusal.to_string().contains("older than Harrowgate"), "{refusal}");
     // Even with no party to wait for, the lost revocation keeps it closed.
     ledger
-        .call(&EndReview { review, is_devnet: true, newest_keys: Vec::new() }, limit)
+        .call(
+            &EndReview { review, is_devnet: true, newest_keys: Vec::new(), lost_fee_account: None },
+            limit,
+        )
         .await
         .unwrap_err();
 

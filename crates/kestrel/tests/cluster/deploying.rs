@@ -33,6 +33,9 @@ async fn the_example_is_safe_and_survives_any_host() {
     let refused = kestrel(home.path(), &["init", "hosts.toml"]).await;
     refused.failed_naming(&["could spend any bank's cash", "make-token"]);
     let example = own_tokens() + &example;
+    fs::write(home.path().join("hosts.toml"), &example).unwrap();
+    kestrel(home.path(), &["init", "hosts.toml"]).await.failed_naming(&["whether it is private"]);
+    let example = example.replace("# private = true", "private = false");
     let as_saved_on_windows = format!("\u{feff}{}", example.replace('\n', "\r\n"));
     let cluster = init(home.path(), &as_saved_on_windows).await;
 

@@ -7,18 +7,30 @@ use std::{fs, time::Duration};
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, B256, U64, U256};
 use kestrel::{client::RpcError, wallet::DEV_KEYS};
-use kestrel_chain::testing::{Wallet, unsigned};
+use kestrel_chain::testing::{Then, Wallet, unsigned};
+use kestrel_faults::{Control, Fault, Syncs};
 use kestrel_protocol::{
-    Role, batch::PackedTxs, deadline::accept_before_entry, ledger::GetHead, log::SignedTx,
+    Amendment, Position, Role, SecretKey,
+    batch::PackedTxs,
+    deadline::accept_before_entry,
+    ledger::{GetHead, Heartbeat, LedgerUpdate, ShowSignedHead, SignedUpdate},
+    log::SignedTx,
+    terms::Terms,
+    undone::BlockLink,
 };
+use kestrel_refusals::{Entry, Expiry, Recorder, Sealed, journal};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
+use tokio::time::sleep;
 
 use crate::{
+    bootstrapping::stalled_saying,
     forcing::force,
     forging::{append, append_unchecked},
     harness::{Devnet, coins, eventually, outcome},
-    restoring::until_review_has_begun,
+    losing_every_disk::objects,
+    outlasting::set_fault,
+    restoring::{reopen, reopen_without_consent, restore, until_review_has_begun},
 };
 
 /// Only payments that must never be made go here.
@@ -26,6 +38,7 @@ const NEVER_PAID: Address = Address::repeat_byte(0xaa);
 const PAYEE: Address = Address::repeat_byte(0xbb);
 const WITHIN: &str = "3s";
 const WITHIN_MS: u64 = 3_000;
+const ACCEPT: &str = "--accept-lost-refusals";
 const SEND: &str = "eth_sendRawTransaction";
 
 fn signal_all(net: &Devnet, role: Role, signal: Signal) {
@@ -66,10 +79,14 @@ fn assert_expired(answer: Result<Value, RpcError>) {
     assert_eq!((error.code, &error.data["reason"]), (-32003, &json!("expired")), "{error:?}");
 }
 
-async fn harrowgates_time_ms(net: &Devnet) -> u64 {
+async fn harrowgates_head(net: &Devnet) -> Heartbeat {
     let ledger = net.client.cluster.operator_net().unwrap().group(Role::Ledger);
     let read = async || ledger.call(&GetHead, Duration::from_secs(5)).await.ok();
-    eventually("Harrowgate's head", read).await.time_ms
+    eventually("Harrowgate's head", read).await
+}
+
+async fn harrowgates_time_ms(net: &Devnet) -> u64 {
+    harrowgates_head(net).await.time_ms
 }
 
 async fn operator(net: &Devnet, method: &str, params: Value) -> Value {
@@ -136,6 +153,82 @@ async fn wallets_hear_expired_while_every_verifier_builder_or_prover_is_paused()
 }
 
 #[tokio::test]
+async fn a_withdrawal_id_is_not_expired_while_a_later_transaction_may_settle_it() {
+    let net = Devnet::start(&["--settle-within", WITHIN]).await;
+    let allocation = net.client.live_allocation(0, 1, coins(10)).await.unwrap();
+    let wallet = Wallet::new(0);
+    let [early, fresh] = [1, 0].map(|it| wallet.withdraw(it, B256::ZERO, allocation, "bank-02", 1));
+    signal_all(&net, Role::Builder, Signal::SIGSTOP);
+    send(&net, &early).await;
+    until_status(&net, "rpc-1", early.hash, "expired").await;
+    send(&net, &fresh).await;
+    let id = kestrel_protocol::gateway::withdrawal_id(7447, wallet.address, B256::ZERO);
+    let leg = ask(&net, "rpc-1", "kestrel_getWithdrawalStatus", json!([id])).await.unwrap();
+    assert_eq!(leg["transactionHash"], json!(fresh.hash), "{leg}");
+}
+
+#[tokio::test]
+async fn a_block_that_is_held_up_past_the_mark_never_commits_and_a_timely_one_can_be_repeated() {
+    let net =
+        Devnet::start(&["--settle-within", "5s", "--proof-latency", "2s", "--provers", "12"]).await;
+    let timely = status(&net, "rpc-1", pay_in_time(&net).await).await["blockNumber"].take();
+
+    // The block is proved and confirmed while Harrowgate is frozen.
+    let tx = Wallet::new(0).pay(0, NEVER_PAID, 1);
+    signal_all(&net, Role::Verifier, Signal::SIGSTOP);
+    send(&net, &tx).await;
+    net.client.wait_for(tx.hash, |it| it.block_number.is_some() || it.status == "expired").await;
+    signal_all(&net, Role::Ledger, Signal::SIGSTOP);
+    signal_all(&net, Role::Verifier, Signal::SIGCONT);
+    sleep(Duration::from_secs(6)).await;
+    signal_all(&net, Role::Ledger, Signal::SIGCONT);
+    assert_eq!(outcome(&net.client, tx.hash).await.reason.as_deref(), Some("expired"));
+
+    let commit = operator(&net, "harrowgate_getCommit", json!({ "number": timely })).await;
+    let (token, submission) = (&net.client.cluster.builder_token, &commit["submission"]);
+    let repeat =
+        async || net.client.ledger(token, "harrowgate_commit", submission.clone()).await.ok();
+    let verdict: Value = eventually("a verdict", repeat).await;
+    assert_eq!(verdict["outcome"], "committed");
+    assert_nothing_was_paid(&net).await;
+}
+
+#[tokio::test]
+async fn a_freeze_and_a_heavy_call_expire_nothing_and_the_survivors_keep_their_order() {
+    let net = Devnet::start(&["--settle-within", "10m"]).await;
+    let allocation = net.client.live_allocation(0, 1, coins(10)).await.unwrap();
+    signal_all(&net, Role::Prover, Signal::SIGSTOP);
+    let leg = Wallet::new(0).withdraw(0, B256::ZERO, allocation, "bank-02", 1);
+    let heavy = Wallet::new(1).heavy(0, 30_000, Then::Stop);
+    let survivors = Vec::from_iter(
+        [heavy].into_iter().chain((2..6).map(|it| Wallet::new(it).pay(0, PAYEE, 1))),
+    );
+    append(&net.acting_as("rpc-2"), &[std::slice::from_ref(&leg), &survivors].concat()).await;
+    let places = async || {
+        let mut places = Vec::new();
+        for tx in &survivors {
+            places.push(
+                net.client.wait_for(tx.hash, |it| it.block_number.is_some()).await.block_number,
+            );
+        }
+        places
+    };
+    let before = places().await;
+    net.run(&["operator", "freeze", "bank-02"]).await.succeeded();
+    signal_all(&net, Role::Prover, Signal::SIGCONT);
+    assert_eq!(outcome(&net.client, leg.hash).await.reason.as_deref(), Some("bank_frozen"));
+    let mut indexes = Vec::new();
+    for tx in &survivors {
+        assert_eq!(outcome(&net.client, tx.hash).await.status, "finalized");
+        let receipt = ask(&net, "rpc-1", "eth_getTransactionReceipt", json!([tx.hash])).await;
+        indexes.push(number(&receipt.unwrap()["transactionIndex"]));
+    }
+    assert_eq!(places().await, before);
+    assert!(indexes[1..].is_sorted(), "{indexes:?}");
+    assert!(net.run(&["status"]).await.stdout.contains("so far: 0"));
+}
+
+#[tokio::test]
 async fn without_harrowgate_nothing_more_expires_and_what_has_expired_stays_so() {
     let net = Devnet::start(&["--settle-within", WITHIN]).await;
     let [early, late] = [0, 1].map(|index| Wallet::new(index).pay(0, NEVER_PAID, 1));
@@ -146,7 +239,7 @@ async fn without_harrowgate_nothing_more_expires_and_what_has_expired_stays_so()
     signal_all(&net, Role::Ledger, Signal::SIGSTOP);
     append(&net.acting_as("rpc-2"), std::slice::from_ref(&late)).await;
     until_status(&net, "rpc-1", late.hash, "unknown").await;
-    tokio::time::sleep(Duration::from_millis(WITHIN_MS + 1_000)).await;
+    sleep(Duration::from_millis(WITHIN_MS + 1_000)).await;
     assert_eq!(status(&net, "rpc-1", late.hash).await["status"], "unknown");
     assert_eq!(status(&net, "rpc-1", early.hash).await["status"], "expired");
 
@@ -193,32 +286,65 @@ async fn an_expired_hash_never_runs_after_a_copy_a_restart_or_the_end_of_the_lim
     assert_eq!(status(&net, "rpc-2", paid).await["acceptedAt"], accepted_at);
 }
 
+/// It returns their names.
+async fn destroy_followers(net: &mut Devnet) -> Vec<String> {
+    let mut followers = net.client.cluster.nodes.clone();
+    followers.retain(|node| Role::FOLLOWERS.contains(&node.role));
+    for node in &followers {
+        net.kill(&node.name).await;
+        fs::remove_dir_all(&node.data_dir).unwrap();
+    }
+    followers.into_iter().map(|node| node.name).collect()
+}
+
+async fn empty_followers(net: &mut Devnet) {
+    destroy_followers(net).await.iter().for_each(|name| net.restart(name));
+}
+
+/// Has a node claim that the head covered the whole log, and so did a child that it heard commit.
+async fn lie_about_the_last_block(net: &mut Devnet, name: &str) {
+    net.kill(name).await;
+    let (head, folder) = (harrowgates_head(net).await, net.node(name).data_dir.clone());
+    let (end, timestamp_s) = (Position(1 << 40), head.time_ms / 1000);
+    let longer =
+        BlockLink { number: head.number, hash: head.hash, parent: head.hash, timestamp_s, end };
+    let child = BlockLink { number: head.number + 1, hash: B256::repeat_byte(7), ..longer };
+    let (recorder, _running) = Recorder::open(folder.join(journal::FOLDER), None).unwrap();
+    let parent = net.client.rpc::<Value>("eth_getBlockByHash", json!([head.hash, false]));
+    let parent = serde_json::from_value(parent.await.unwrap()["parentHash"].take()).unwrap();
+    for block in [BlockLink { parent, ..longer }, child] {
+        let sealed = Sealed { block, history: head.recovery(), epoch: 0 };
+        recorder.wait_until_stored(recorder.record(Entry { sealed, refused: Vec::new() })).unwrap();
+    }
+    let key = SecretKey::from(B256::repeat_byte(1));
+    let terms = head.terms.map(|it| Terms { ledger_key: key.public().into(), ..it });
+    let heartbeat = Heartbeat { number: child.number, hash: child.hash, end, terms, ..head };
+    let signed = SignedUpdate::sign(7447, &LedgerUpdate { heartbeat, ..Default::default() }, &key);
+    let kept = postcard::to_stdvec(&ShowSignedHead { signed, handovers: Vec::new() }).unwrap();
+    fs::write(folder.join("signed-head"), kept).unwrap();
+}
+
 /// The log keeps its records, so every payment of the lost period is executed again.
-async fn lose_blocks_of_harrowgate(flags: &[&str]) {
+async fn lose_blocks_of_harrowgate(flags: &[&str], liar: Option<&str>) {
     let mut net = Devnet::start(flags).await;
     pay_in_time(&net).await;
     net.kill("ledger-3").await;
     net.run(&["operator", "amend", "--settle-within", WITHIN]).await.succeeded();
     let paid = [pay_in_time(&net).await, pay_in_time(&net).await];
-    // No block refuses it, so only the mark can keep it from running.
-    let tx = Wallet::new(0).pay(0, NEVER_PAID, 1);
-    signal_all(&net, Role::Builder, Signal::SIGSTOP);
-    send(&net, &tx).await;
-    until_status(&net, "rpc-1", tx.hash, "expired").await;
+    // Only the mark can keep it from running.
+    let tx = expire_unsealed(&net, 0).await;
 
+    if let Some(name) = liar {
+        lie_about_the_last_block(&mut net, name).await;
+    }
     force(&mut net, Role::Ledger, "ledger-3").await;
+    liar.into_iter().for_each(|name| net.restart(name));
     signal_all(&net, Role::Builder, Signal::SIGCONT);
     until_review_has_begun(&net.client.cluster).await;
     // It fails until the rpc nodes have started over with their alarms, and shown what they had.
     let reopen = async || net.run(&["operator", "reopen", "--confirm-end"]).await;
     eventually("the review end", async || (reopen().await.code == Some(0)).then_some(())).await;
-    let nodes = net.client.cluster.nodes.clone();
-    let followers = nodes.iter().filter(|node| Role::FOLLOWERS.contains(&node.role));
-    for node in followers.clone() {
-        net.kill(&node.name).await;
-        fs::remove_dir_all(&node.data_dir).unwrap();
-    }
-    followers.for_each(|node| net.restart(&node.name));
+    empty_followers(&mut net).await;
     assert_nothing_was_paid(&net).await;
     assert_eq!(outcome(&net.client, tx.hash).await.reason.as_deref(), Some("expired"));
     for hash in paid {
@@ -228,12 +354,190 @@ async fn lose_blocks_of_harrowgate(flags: &[&str]) {
 
 #[tokio::test]
 async fn after_a_recovery_what_was_final_runs_again_and_what_had_expired_does_not() {
-    lose_blocks_of_harrowgate(&["--settle-within", WITHIN]).await;
+    lose_blocks_of_harrowgate(&["--settle-within", WITHIN], None).await;
+}
+
+#[tokio::test]
+async fn a_follower_that_lies_about_the_last_block_has_nothing_run_that_had_expired() {
+    lose_blocks_of_harrowgate(&["--settle-within", WITHIN], Some("rpc-2")).await;
 }
 
 #[tokio::test]
 async fn what_had_expired_stays_so_even_if_a_recovery_undoes_the_limit_itself() {
-    lose_blocks_of_harrowgate(&[]).await;
+    lose_blocks_of_harrowgate(&[], None).await;
+}
+
+#[tokio::test]
+async fn the_archive_alone_keeps_an_expiry_when_a_recovery_undoes_the_limit() {
+    let mut net = Devnet::start(&[]).await;
+    pay_in_time(&net).await;
+    net.kill("ledger-3").await;
+    net.run(&["operator", "amend", "--settle-within", WITHIN]).await.succeeded();
+    pay_in_time(&net).await;
+    let tx = expire_unsealed(&net, 0).await;
+    let has_hash = |bytes: Vec<u8>| bytes.windows(32).any(|it| it == tx.hash);
+    let is_archived = async || {
+        objects(&net, "/history/refusals/").into_iter().find(|it| fs::read(it).is_ok_and(has_hash))
+    };
+    eventually("the expiry in the archive", is_archived).await;
+
+    let followers = destroy_followers(&mut net).await;
+    force(&mut net, Role::Ledger, "ledger-3").await;
+    followers.iter().for_each(|name| net.restart(name));
+    reopen(&net).await;
+    assert_eq!(outcome(&net.client, tx.hash).await.reason.as_deref(), Some("refused_before"));
+    assert_nothing_was_paid(&net).await;
+}
+
+/// No block refuses it, since every builder is frozen.
+async fn expire_unsealed(net: &Devnet, wallet: u64) -> SignedTx {
+    let tx = Wallet::new(wallet).pay(0, NEVER_PAID, 1);
+    signal_all(net, Role::Builder, Signal::SIGSTOP);
+    send(net, &tx).await;
+    until_status(net, "rpc-1", tx.hash, "expired").await;
+    tx
+}
+
+async fn assert_a_resend_never_runs(net: &Devnet, tx: &SignedTx) {
+    pay_in_time(net).await;
+    append(&net.acting_as("rpc-2"), std::slice::from_ref(tx)).await;
+    assert_eq!(outcome(&net.client, tx.hash).await.reason.as_deref(), Some("refused_before"));
+    assert_nothing_was_paid(net).await;
+}
+
+/// The payment's record is on every replica of the log but `log-3`.
+async fn expire_what_the_log_will_lose() -> (Devnet, SignedTx) {
+    let mut net = Devnet::start(&["--settle-within", WITHIN]).await;
+    pay_in_time(&net).await;
+    // This takes long enough for the survivor to get all that has committed.
+    expire_unsealed(&net, 1).await;
+    net.kill("log-3").await;
+    let tx = expire_unsealed(&net, 0).await;
+    (net, tx)
+}
+
+async fn assert_the_chain_goes_on_without(net: &mut Devnet, tx: &SignedTx) {
+    let has_reported = async || harrowgates_head(net).await.log_forced_s.filter(|it| *it > 0);
+    eventually("the log report", has_reported).await;
+    empty_followers(net).await;
+    assert_a_resend_never_runs(net, tx).await;
+}
+
+async fn assert_blocks_wait_for(net: &Devnet, gap: &str) {
+    stalled_saying(net.home(), ".kestrel", gap).await;
+    assert_eq!(harrowgates_head(net).await.log_forced_s, None);
+}
+
+#[tokio::test]
+async fn what_had_expired_stays_so_when_a_forced_log_has_lost_its_record() {
+    let (mut net, tx) = expire_what_the_log_will_lose().await;
+    force(&mut net, Role::Log, "log-3").await;
+    assert_the_chain_goes_on_without(&mut net, &tx).await;
+}
+
+#[tokio::test]
+async fn after_a_forced_log_blocks_wait_for_each_rpc_nodes_record_of_what_had_expired() {
+    let (mut net, tx) = expire_what_the_log_will_lose().await;
+    let (folder, aside) = (net.node("rpc-1").data_dir.clone(), net.home().join("aside"));
+    net.kill("rpc-1").await;
+    force(&mut net, Role::Log, "log-3").await;
+    let silent = "no answer from rpc-1";
+    assert_blocks_wait_for(&net, silent).await;
+    let reopen = ["operator", "reopen", "--confirm-end"];
+    net.run(&reopen).await.failed_naming(&[silent, "stays closed", ACCEPT]);
+
+    // An empty folder does not stand in for its own.
+    fs::rename(&folder, &aside).unwrap();
+    net.restart("rpc-1");
+    assert_blocks_wait_for(&net, "the journal of rpc-1").await;
+    net.kill("rpc-1").await;
+    fs::remove_dir_all(&folder).unwrap();
+    fs::rename(&aside, &folder).unwrap();
+    net.restart("rpc-1");
+    assert_the_chain_goes_on_without(&mut net, &tx).await;
+}
+
+#[tokio::test]
+async fn after_a_forced_log_more_expiries_than_fit_need_consent_and_the_newest_are_kept() {
+    let (mut net, tx) = expire_what_the_log_will_lose().await;
+    net.kill("rpc-1").await;
+    // A node that restarts puts all that has expired in one entry, in the log's order.
+    let head = harrowgates_head(&net).await;
+    let (history, end) = (head.recovery(), Position(1 << 40));
+    let expiry = Expiry { log_forced_s: 0, end, history, head: (head.number, head.time_ms / 1000) };
+    let flood = (0..Amendment::MAX_REFUSED).map(|it| U256::from(it + 1).into());
+    let folder = net.node("rpc-1").data_dir.join(journal::FOLDER);
+    let (recorder, work) = Recorder::open(folder, None).unwrap();
+    recorder.record(Entry { sealed: expiry.into(), refused: flood.chain([tx.hash]).collect() });
+    drop(recorder);
+    work.await.unwrap();
+
+    force(&mut net, Role::Log, "log-3").await;
+    net.restart("rpc-1");
+    let overflow = "more refusals than the 262144";
+    assert_blocks_wait_for(&net, overflow).await;
+    let accepted = net.run(&["operator", "reopen", ACCEPT]).await;
+    assert!(accepted.code == Some(0) && accepted.stderr.contains(overflow), "{accepted:?}");
+    assert_the_chain_goes_on_without(&mut net, &tx).await;
+}
+
+#[tokio::test]
+async fn an_rpc_node_that_lags_calls_nothing_expired_once_harrowgate_has_read_its_record() {
+    let mut net = Devnet::start(&["--settle-within", WITHIN, "--faults"]).await;
+    // It reaches the archive through a mount of its own.
+    let mount = net.home().join(".kestrel/mount");
+    std::os::unix::fs::symlink("archive", &mount).unwrap();
+    let config = fs::read_to_string(&net.node("rpc-1").config).unwrap();
+    let edited = config.replace("../../archive", "../../mount");
+    assert_ne!(config, edited);
+    net.kill("rpc-1").await;
+    fs::write(&net.node("rpc-1").config, edited).unwrap();
+    net.restart("rpc-1");
+    net.until_ready("rpc-1").await;
+    pay_in_time(&net).await;
+    expire_unsealed(&net, 1).await;
+
+    net.kill("log-3").await;
+    net.kill("rpc-2").await;
+    fs::remove_file(mount).unwrap();
+    let stuck = Fault::StuckSync { only: Syncs::of(journal::FOLDER) };
+    set_fault(&net, "rpc-1", Some(stuck)).await;
+    // The first one's entry holds the node up, and may be read although it is not synced.
+    let txs = [0, 2].map(|wallet| Wallet::new(wallet).pay(0, NEVER_PAID, 1));
+    for tx in &txs {
+        append(&net.acting_as("rpc-2"), std::slice::from_ref(tx)).await;
+        sleep(Duration::from_millis(WITHIN_MS / 2)).await;
+    }
+    sleep(Duration::from_millis(WITHIN_MS)).await;
+
+    // It would otherwise see the loss, and start over.
+    let control = Control::beside(&net.node("rpc-1").config);
+    control.add("cut", &Fault::cut(["log-1", "log-2", "log-3"])).unwrap();
+    control.apply().await.unwrap();
+    force(&mut net, Role::Log, "log-3").await;
+    net.restart("rpc-2");
+    let has_reported = async || harrowgates_head(&net).await.log_forced_s.filter(|it| *it > 0);
+    eventually("the log report", has_reported).await;
+    set_fault(&net, "rpc-1", None).await;
+    sleep(Duration::from_millis(WITHIN_MS)).await;
+    let (url, params) = (net.node("rpc-1").url.as_ref().unwrap(), json!([txs[1].hash]));
+    let answer: Result<Result<Value, RpcError>, _> =
+        net.client.json_rpc.ask(url, "kestrel_getTransactionStatus", params).await;
+    assert!(!matches!(&answer, Ok(Ok(it)) if it["status"] == "expired"), "{answer:?}");
+}
+
+#[tokio::test]
+async fn what_had_expired_stays_so_when_a_restore_has_lost_its_record() {
+    let mut net = Devnet::start(&["--settle-within", WITHIN]).await;
+    pay_in_time(&net).await;
+    net.run(&["backup", "monday"]).await.succeeded();
+    let tx = expire_unsealed(&net, 0).await;
+    for name in ["builder-1", "builder-2"] {
+        net.kill(name).await;
+    }
+    restore(&mut net).await;
+    reopen_without_consent(&net).await;
+    assert_a_resend_never_runs(&net, &tx).await;
 }
 
 #[tokio::test]

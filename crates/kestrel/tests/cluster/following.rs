@@ -4,9 +4,13 @@ use std::{fs, path::PathBuf};
 
 use alloy_primitives::{Address, U256};
 use kestrel::wallet::DEV_KEYS;
+use kestrel_faults::Fault;
 use serde_json::json;
 
-use crate::harness::{Devnet, coins, eventually, pay};
+use crate::{
+    harness::{Devnet, coins, eventually, pay},
+    outlasting::set_fault,
+};
 
 /// One of each, so nothing is finalized unless all three have recovered.
 pub const FOLLOWERS: [&str; 3] = ["builder-1", "verifier-1", "rpc-1"];
@@ -82,4 +86,35 @@ async fn followers_recover_from_any_disk() {
     restart_all(&mut net, paid, |net, name| fs::remove_dir_all(&net.node(name).data_dir).unwrap())
         .await;
     pay(&net.client, DEV_KEYS[0], PAYEE).await;
+}
+
+#[tokio::test]
+async fn blocks_in_flight_are_proved_while_a_restarted_builder_loads_its_state() {
+    let mut net =
+        Devnet::start(&[ONE_OF_EACH, &["--logs", "1", "--provers", "1", "--faults"]].concat())
+            .await;
+    pay(&net.client, DEV_KEYS[0], PAYEE).await;
+    net.kill("prover-1").await;
+    let proposed = said(&net, "builder-1", "proposed");
+    let hash = net.client.send(DEV_KEYS[0], PAYEE, coins(1), Default::default()).await.unwrap();
+    let has_posted = async || (said(&net, "builder-1", "proposed") > proposed + 2).then_some(());
+    eventually("blocks in flight", has_posted).await;
+    net.kill("builder-1").await;
+    net.kill("log-1").await;
+
+    // With no checkpoint, its start waits for this answer.
+    fs::remove_dir_all(net.node("builder-1").data_dir.join("checkpoints")).unwrap();
+    net.restart("log-1");
+    net.until_ready("log-1").await;
+    let calls = ["/log/GetStart".into()].into();
+    set_fault(&net, "log-1", Some(Fault::DropReplies { calls, share: 1.0 })).await;
+    let count = |net: &Devnet| {
+        (said(net, "prover-1", "proof started"), said(net, "builder-1", "following"))
+    };
+    let before = count(&net);
+    ["prover-1", "builder-1"].into_iter().for_each(|name| net.restart(name));
+    eventually("a proof", async || (count(&net).0 > before.0).then_some(())).await;
+    assert_eq!(count(&net).1, before.1);
+    set_fault(&net, "log-1", None).await;
+    assert_eq!(crate::harness::outcome(&net.client, hash).await.status, "finalized");
 }

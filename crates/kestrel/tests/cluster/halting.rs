@@ -115,6 +115,9 @@ async fn recover_refuses_to_pass_over_a_newcomers_log_and_the_way_that_it_names_
         let force = ["replica", "recover", "--config", config, "--force", "--without-harrowgate"];
         kestrel(hosts.home(), &force).await.succeeded();
     }
+    for node in cluster.nodes.iter().filter(|node| ["a", "b"].contains(&&*node.host)) {
+        fs::remove_dir_all(&node.data_dir).unwrap();
+    }
     let _running = ["d", "a", "b", "workers"].map(|host| hosts.spawn(&cluster, host));
     let client = Client::new(cluster.clone()).unwrap();
     until_all_are_ready(&cluster).await;

@@ -108,7 +108,7 @@ async fn is_final(net: &Devnet, hash: B256) -> bool {
 }
 
 /// The objects whose path has this part, the last first.
-fn objects(net: &Devnet, part: &str) -> Vec<std::path::PathBuf> {
+pub fn objects(net: &Devnet, part: &str) -> Vec<std::path::PathBuf> {
     let all = files_under(&net.home().join(".kestrel/archive")).into_iter().rev();
     all.filter(|path| path.to_str().is_some_and(|it| it.contains(part) && !it.contains('#')))
         .collect()

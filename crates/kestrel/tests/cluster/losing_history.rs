@@ -64,7 +64,7 @@ async fn restore_and_go_on(mut net: Devnet) {
     net.run(&["bootstrap", "--replace", epochs, "--old-hosts-off"]).await.succeeded();
     let follows = |node: &Value| node["state"] == "ready" && node["details"]["generation"] == 1;
     until_followers_show(&net, "followers of the restored chain", follows).await;
-    crate::restoring::reopen(&net).await;
+    crate::restoring::reopen_with_consent(&net).await;
 
     pay(&net.client, DEV_KEYS[0], PAYEE).await;
     let paid: U256 = net.client.rpc("eth_getBalance", json!([PAYEE, "latest"])).await.unwrap();
@@ -154,7 +154,7 @@ async fn lose_a_command(restarted: &[&str], afterwards: impl AsyncFnOnce(&mut De
     afterwards(&mut net, made_ms).await;
     restarted.iter().for_each(|name| net.restart(name));
     until_closed_for_review(&net).await;
-    crate::restoring::reopen(&net).await;
+    crate::restoring::reopen_with_consent(&net).await;
     net.restart("builder-1");
     net.until_ready("rpc-1").await;
     pay(&net.client, DEV_KEYS[1], PAYEE).await;

@@ -26,6 +26,7 @@ mod forging;
 mod fronting;
 mod halting;
 mod harness;
+mod hiding;
 mod hosts;
 mod initializing;
 mod injecting;

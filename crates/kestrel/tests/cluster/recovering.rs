@@ -173,6 +173,7 @@ pub async fn force_the_log(net: &mut Devnet) {
     let others = ["log-1", "log-2", "log-3"].into_iter().filter(|name| *name != survivor);
     for name in others.clone() {
         net.kill(name).await;
+        fs::remove_dir_all(&net.node(name).data_dir).unwrap();
     }
     net.kill(&survivor).await;
     let config = config(net, &survivor);

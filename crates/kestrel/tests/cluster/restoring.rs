@@ -8,7 +8,11 @@ use kestrel::{
     wallet::DEV_KEYS,
 };
 use kestrel_node::cluster::Cluster;
-use kestrel_protocol::{Role, ledger::GetReview};
+use kestrel_protocol::{
+    Role,
+    ledger::GetReview,
+    undone::{Findings, Gap, SearchRefusals},
+};
 use serde_json::{Value, json};
 
 use crate::{
@@ -72,10 +76,41 @@ pub async fn reopen_without_consent(net: &Devnet) {
     net.run(&["operator", "reopen", "--confirm-end"]).await.succeeded();
 }
 
-/// Reopens a ledger that may still be starting, and whose followers may all have been emptied.
+/// Reopens a ledger that may still be starting, once every rpc node and the archive have been read.
+/// Any sudden stop can leave blocks that no rpc node had recorded, so it consents to those, if there are any.
 pub async fn reopen(net: &Devnet) {
     until_review_has_begun(&net.client.cluster).await;
+    let attempt = async || {
+        let gaps = search(&net.client.cluster).await?.gaps;
+        if !gaps.iter().all(|it| matches!(it, Gap::Blocks(_) | Gap::InFlight { .. })) {
+            println!("the review waits, since {gaps:?}");
+            return None;
+        }
+        let flag = if gaps.is_empty() { "--confirm-end" } else { "--accept-lost-refusals" };
+        let ran = net.run(&["operator", "reopen", flag]).await;
+        // A follower that was slow to start may have shown another block since.
+        (ran.code == Some(0) || !ran.stderr.contains("some refusals may be lost")).then_some(ran)
+    };
+    eventually("every source of refusals read", attempt).await.succeeded();
+}
+
+/// Reopens a ledger that may still be starting, whatever is missing.
+pub async fn reopen_with_consent(net: &Devnet) {
+    until_review_has_begun(&net.client.cluster).await;
     net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
+}
+
+/// The findings of a search that begins now, unless the leader fails first.
+async fn search(cluster: &Cluster) -> Option<Findings> {
+    let (ledger, limit) =
+        (cluster.operator_net().unwrap().group(Role::Ledger), Duration::from_secs(5));
+    let (review, age_ms) = ledger.call(&GetReview, limit).await.ok()??;
+    let call = SearchRefusals { review, since_age_ms: age_ms + 1 };
+    loop {
+        if let Some(findings) = ledger.call(&call, limit).await.ok()? {
+            return Some(findings);
+        }
+    }
 }
 
 /// The review shuts a leaked token out, until Harrowgate has ended it because of what the archive shows.

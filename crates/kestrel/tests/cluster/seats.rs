@@ -7,8 +7,8 @@ use std::sync::{LazyLock, Mutex};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-/// A set of this many cores has one seat fewer.
 const CORES_IN_SET: usize = 4;
+const CORES_FOR_SEAT: usize = 2;
 
 struct Seats {
     free: Mutex<Vec<CpuSet>>,
@@ -22,14 +22,13 @@ static SEATS: LazyLock<Seats> = LazyLock::new(|| {
     let cores = (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).take(usable);
     let (cores, mut free) = (Vec::from_iter(cores), Vec::new());
     // The sets alternate, so that a few tests do not crowd into one.
-    for seat in 1..CORES_IN_SET {
-        for cores in cores.chunks(CORES_IN_SET).filter(|it| seat < it.len() || usable == seat) {
+    for seat in 0..CORES_IN_SET / CORES_FOR_SEAT {
+        for cores in cores.chunks(CORES_IN_SET).filter(|it| seat * CORES_FOR_SEAT < it.len()) {
             let mut set = CpuSet::new();
             cores.iter().for_each(|core| set.set(*core));
             free.push(set);
         }
     }
-    free.truncate((usable * (CORES_IN_SET - 1) / CORES_IN_SET).max(1));
     Seats { count: Semaphore::new(free.len()), free: free.into() }
 });
 

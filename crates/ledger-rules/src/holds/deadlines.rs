@@ -32,6 +32,8 @@ pub(crate) struct DeadlineState {
     is_in_force: bool,
     /// Since a block last committed within its proof and the usual grace.
     recent_misses: u32,
+    /// Where the last miss began. The blocks before that were late in the same stall, if they miss too.
+    missed_from: u64,
     misses: u64,
     spared: Option<Spared>,
 }
@@ -119,7 +121,7 @@ impl Ledger {
         let mark_ms = self.mark_ms().unwrap_or(0);
         let late = self.blocks_in_flight().find(|it| it.age_ms.is_some_and(|ms| ms < mark_ms));
         let Some(late) = late else { return };
-        if !self.awaits_lost_order() {
+        if std::mem::replace(&mut state.missed_from, late.first_entry) <= late.first_entry {
             state.recent_misses = state.recent_misses.saturating_add(1);
         }
         self.store_deadlines(DeadlineState { misses: state.misses + 1, ..state }, tables);

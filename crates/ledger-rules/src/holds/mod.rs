@@ -36,6 +36,7 @@ pub use extend::extension_size;
 pub(crate) use hold_time::HoldTimer;
 pub use hold_time::{HoldTime, NewHoldTime};
 pub(crate) use list::{Held, HoldList, ListRoot, Listed, Note};
+pub(crate) use notices::Passed;
 pub use notices::{LONGEST_NOTICE_STEP_MS, MAX_NOTICES_PER_BANK};
 
 use crate::{Ledger, book::Book};

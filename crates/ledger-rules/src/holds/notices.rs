@@ -9,6 +9,7 @@
 //! `journal/edits-on-notice.md` compares the alternatives.
 
 mod admission;
+mod passed;
 mod queue;
 
 use alloy_primitives::B256;
@@ -21,6 +22,7 @@ use kestrel_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::passed::Passed;
 use self::{
     admission::{Admission, bank_of},
     queue::{Change, Notice, Pending, Queue},
@@ -228,7 +230,9 @@ impl Ledger {
         let (version, clock_ms) =
             (version.min(self.sources_version()), self.holds.notices.state.clock_ms);
         let is_due = |it: &Notice| it.version <= version && clock_ms >= it.since_ms + least_age_ms;
-        while let Some(Notice { since_ms, pending, .. }) = self.holds.notices.queue.pop_if(is_due) {
+        while let Some(Notice { version, since_ms, pending }) =
+            self.holds.notices.queue.pop_if(is_due)
+        {
             // No write has had this one's command ID since it was looked up.
             let (screened, shown) = (Some(self.history.end()), pending.shown());
             // The result is stored under the command ID, where the caller reads it.
@@ -237,12 +241,13 @@ impl Ledger {
                     self.write_on_notice(write, (screened, Some(since_ms)), tables);
                 }
                 Pending::Shown(write) | Pending::Unshown(write) => {
-                    let written = self.write(&write, screened, tables);
-                    // An edit that has failed after all must no longer be shown.
-                    if let Some((id, _)) =
-                        shown.filter(|_| !matches!(written, Written::Applied(Ok(_))))
-                    {
-                        self.book.changes.record(Some(id));
+                    match (self.write(&write, screened, tables), shown) {
+                        (Written::Applied(Ok(done)), _) => {
+                            self.seen.passed.add(version, write, done)
+                        }
+                        // An edit that has failed after all must no longer be shown.
+                        (_, Some((id, _))) => self.book.changes.record(Some(id)),
+                        (_, None) => {}
                     }
                 }
                 Pending::Expiry(id)

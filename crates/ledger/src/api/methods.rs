@@ -107,7 +107,6 @@ impl Change {
                 | Self::RevokeAllocation
                 | Self::CancelDeposit
                 | Self::RemoveReadToken
-                | Self::RotateOwnToken
                 | Self::Rejoin
         )
     }

@@ -12,6 +12,7 @@ mod listing;
 mod methods;
 mod passing;
 mod reads;
+mod recent;
 mod review;
 mod server;
 pub mod spent;

@@ -1,13 +1,14 @@
-//! Wakes each write that is on notice once this replica has applied its turn.
+//! Wakes each write that is on notice once this replica has applied its last turn. One read of the machine
+//! serves all that an entry has passed.
 
 use std::collections::BTreeMap;
 
 use kestrel_raft::Replica;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::rules::Ledger;
+use crate::rules::{Done, Ledger, Write};
 
-type Waiter = (u64, oneshot::Sender<()>);
+type Waiter = (u64, Box<Write>, oneshot::Sender<Option<Done>>);
 
 /// The budget for waiting writes bounds how many it has.
 pub struct Passing(mpsc::UnboundedSender<Waiter>);
@@ -19,10 +20,10 @@ impl Passing {
         Self(waiters)
     }
 
-    /// `None` if the replica is stopping.
-    pub async fn until_passed(&self, version: u64) -> Option<()> {
+    /// Gives what the write did, if that is still in memory. `None` if the replica is stopping.
+    pub async fn until_passed(&self, version: u64, write: &Write) -> Option<Option<Done>> {
         let (wake, woken) = oneshot::channel();
-        self.0.send((version, wake)).ok()?;
+        self.0.send((version, write.clone().into(), wake)).ok()?;
         woken.await.ok()
     }
 }
@@ -35,12 +36,29 @@ async fn wake(replica: Replica<Ledger>, mut arriving: mpsc::UnboundedReceiver<Wa
             count = arriving.recv_many(&mut arrived, usize::MAX) => if count == 0 { return },
             changed = applied.changed(), if !waiting.is_empty() => if changed.is_err() { return },
         }
-        for (version, wake) in arrived.drain(..) {
-            waiting.entry(version).or_default().push(wake);
+        if !arrived.is_empty() {
+            // The rest of the same entry's writes are about to arrive.
+            tokio::task::yield_now().await;
+            arrived.extend(std::iter::from_fn(|| arriving.try_recv().ok()));
         }
-        let later = waiting.split_off(&replica.read(|ledger, _| ledger.oldest_notice()));
-        for wake in std::mem::replace(&mut waiting, later).into_values().flatten() {
-            wake.send(()).ok();
+        for (version, write, wake) in arrived.drain(..) {
+            waiting.entry(version).or_default().push((write, wake));
+        }
+        let mut passed = Vec::new();
+        replica.read(|ledger, _| {
+            let later = waiting.split_off(&ledger.oldest_notice());
+            for (version, waiters) in std::mem::replace(&mut waiting, later) {
+                for (write, wake) in waiters {
+                    let done = ledger.done_on_notice(version, &write).cloned();
+                    match done.is_none().then(|| ledger.notice_of(&write)).flatten() {
+                        Some(next) => waiting.entry(next).or_default().push((write, wake)),
+                        None => passed.push((wake, done)),
+                    }
+                }
+            }
+        });
+        for (wake, done) in passed {
+            wake.send(done).ok();
         }
     }
 }

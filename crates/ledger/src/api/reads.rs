@@ -19,15 +19,12 @@ use crate::rules::{
     read_parties, read_return, read_settlement, read_stand_ins, read_submission,
 };
 
-/// A bank that keeps up gets so few updates that they cost less to show than to hand to another thread.
-const FEW_UPDATES: u64 = 16;
-
 impl Api {
     pub async fn read(&self, method: Read, credential: Credential, params: &Params<'_>) -> Answer {
         let admitted = self.admit(credential, |party| method.allows(party)).await;
         // A bank checks whose token it has before it writes, as it may during a review.
         if let (Read::GetParty, Err(_)) = (method, &admitted) {
-            let party = self.despite_review(admitted, credential)?;
+            let party = self.despite_rotation(admitted, credential)?;
             return Ok(render(&json!({ "party": self.registry().name(party) })));
         }
         let party = admitted?;
@@ -241,7 +238,8 @@ impl Api {
         let (numbering, recent) = self.replica.read(|ledger, tables| {
             (ledger.numbering(party).dated(tables), ledger.updates(party, after))
         });
-        let is_small = recent.is_in_memory() && recent.last.saturating_sub(after) <= FEW_UPDATES;
+        // So few updates cost less to show than to hand to another thread.
+        let is_small = recent.is_in_memory();
         let page = move |view: &dyn ReadTables, registry: &Registry| {
             let last = numbering.number(recent.last).into();
             let updates = recent.read(limit, view);

@@ -25,6 +25,21 @@ impl Api {
         }
     }
 
+    /// As [`Api::despite_review`], and also with a new token that waits for the approver. That is all
+    /// that the bank has left to repeat its rotation with. The machine takes no new command from it.
+    pub fn despite_rotation(
+        &self,
+        admitted: Result<Party, Error>,
+        credential @ Credential(hash): Credential,
+    ) -> Result<Party, Error> {
+        match self.despite_review(admitted, credential) {
+            Err(unknown @ Error::Refused(CommandError::Unauthenticated)) => {
+                self.replica.read(|it, _| it.bank_awaiting(hash)).map(Party::Bank).ok_or(unknown)
+            }
+            other => other,
+        }
+    }
+
     /// A repeat needs none, since it only fetches its first result.
     pub async fn check_pass(
         &self,

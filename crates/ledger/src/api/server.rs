@@ -1,23 +1,18 @@
 //! Puts the methods behind HTTP and WebSocket, and finds out who is calling.
 
-use std::{
-    ops::Deref,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{ops::Deref, sync::Arc, time::Instant};
 
-use alloy_primitives::{B256, map::B256Map};
+use alloy_primitives::B256;
 use futures::{FutureExt, future::BoxFuture};
 use jsonrpsee::types::{ErrorObjectOwned, Params};
 use kestrel_admission::{
     Budget, Caller, Client, Request,
     jsonrpc::{Methods, Service, Tokens},
 };
-use kestrel_net::Net;
+use kestrel_net::{Beat, Net};
 use kestrel_node::Node;
 use kestrel_raft::{ReadTables, Replica};
 use metrics::{Histogram, histogram};
-use parking_lot::Mutex;
 use serde_json::value::RawValue;
 use strum::VariantArray;
 
@@ -29,6 +24,7 @@ use super::{
         OLD_UPDATES, SUBSCRIPTIONS, TRANSPORT, WRITES,
     },
     methods::{ACTIVATE, COMMIT, Change, Read, UPDATES},
+    recent::Recent,
     spent::Spent,
     subscription,
     writer::Writer,
@@ -38,8 +34,6 @@ use crate::{
     rules::{CommandError, GenesisConfig, Ledger, Party, Registry, token_hash},
     service_keys::ServiceKeys,
 };
-
-const TOKEN_MEMORY: Duration = Duration::from_millis(100);
 
 pub type Answer = Result<Box<RawValue>, Error>;
 
@@ -54,6 +48,22 @@ pub struct Holder {
     pub may_write: bool,
     /// The ledger did, when this was read.
     pub awaits_activation: bool,
+}
+
+impl Holder {
+    pub fn of(Credential(hash): Credential, ledger: &Ledger) -> Result<Self, Error> {
+        let writer = ledger.authenticate(hash);
+        let party = writer.or_else(|| ledger.authenticate_reader(hash));
+        let party = party.ok_or(CommandError::Unauthenticated)?;
+        if let Party::Bank(bank) = party {
+            ledger.check_may_read(bank)?;
+        }
+        Ok(Self {
+            party,
+            may_write: writer.is_some(),
+            awaits_activation: ledger.awaits_activation(),
+        })
+    }
 }
 
 /// The API, as one call sees it.
@@ -71,10 +81,7 @@ pub struct Shared {
     /// A drill only reads the archive.
     pub uploads: bool,
     pub writer: Writer,
-    /// Tokens that were valid a moment ago, and when.
-    recent_tokens: Mutex<B256Map<(Holder, Seen)>>,
-    /// A copy that saves most writes a wait for the machine, and when it was taken.
-    recent_registry: Mutex<Option<(Arc<Registry>, Seen)>>,
+    pub recent: Recent,
     pub subscriptions: Budget,
     pub old_updates: Budget,
     pub reader: Arc<Reader>,
@@ -88,6 +95,7 @@ pub fn router(
     genesis_config: &Arc<GenesisConfig>,
     reader: Arc<Reader>,
     keys: Arc<ServiceKeys>,
+    beat: Beat,
 ) -> kestrel_admission::Site {
     let shared = Arc::new(Shared {
         net: net.clone(),
@@ -99,9 +107,9 @@ pub fn router(
             replica,
             reader.clone(),
             settings.live_state_bytes() / ALLOCATION_BYTES,
+            beat.clone(),
         ),
-        recent_tokens: Mutex::default(),
-        recent_registry: Mutex::default(),
+        recent: Recent::new(replica),
         subscriptions: Budget::new(SUBSCRIPTIONS),
         old_updates: Budget::new(OLD_UPDATES),
         reader,
@@ -110,6 +118,7 @@ pub fn router(
             disk: Budget::new(HISTORY_READERS),
             archive: Budget::new(ARCHIVE_READERS),
             waiting: Budget::new(ARCHIVE_WAITERS),
+            beat,
         },
     });
     let api = Arc::new(Api { shared, request: Request::default() });
@@ -205,29 +214,12 @@ impl Tokens for Api {
             let hash = hash.ok_or(Error::from(CommandError::Unauthenticated))?;
             let credential = Credential(hash.into());
             // Only a refusal needs this replica to be up to date.
-            if self.likely_holder(credential).is_err() {
-                self.despite_review(self.admit(credential, |_| true).await, credential)?;
+            if self.recent.holder(credential).is_err() {
+                self.despite_rotation(self.admit(credential, |_| true).await, credential)?;
             }
             Ok(hash)
         };
         check.boxed()
-    }
-}
-
-/// When something was read from the machine, and in which history.
-#[derive(Clone, Copy)]
-struct Seen {
-    at: Instant,
-    forced_s: u64,
-}
-
-impl Seen {
-    fn now(replica: &Replica<Ledger>) -> Self {
-        Self { at: Instant::now(), forced_s: replica.forced_s() }
-    }
-
-    fn is_recent(self, now: Self) -> bool {
-        self.forced_s == now.forced_s && now.at < self.at + TOKEN_MEMORY
     }
 }
 
@@ -245,50 +237,13 @@ impl Api {
     }
 
     /// The token's holder as this replica has it, which may be out of date.
-    fn holder(&self, Credential(hash): Credential) -> Result<Holder, Error> {
-        self.replica.read(|ledger, _| {
-            let writer = ledger.authenticate(hash);
-            let party = writer.or_else(|| ledger.authenticate_reader(hash));
-            let party = party.ok_or(CommandError::Unauthenticated)?;
-            if let Party::Bank(bank) = party {
-                ledger.check_may_read(bank)?;
-            }
-            Ok(Holder {
-                party,
-                may_write: writer.is_some(),
-                awaits_activation: ledger.awaits_activation(),
-            })
-        })
-    }
-
-    /// As [`Api::holder`], but it seldom waits for the machine. Only for sharing out the replica,
-    /// and for writes, whose tokens are checked again before any answer.
-    pub fn likely_holder(&self, credential: Credential) -> Result<Holder, Error> {
-        let now = Seen::now(&self.replica);
-        let recent = self.recent_tokens.lock().get(&credential.0).copied();
-        if let Some((holder, _)) = recent.filter(|(_, seen)| seen.is_recent(now)) {
-            return Ok(holder);
-        }
-        let holder = self.holder(credential)?;
-        self.recent_tokens.lock().insert(credential.0, (holder, now));
-        Ok(holder)
+    fn holder(&self, credential: Credential) -> Result<Holder, Error> {
+        self.replica.read(|ledger, _| Holder::of(credential, ledger))
     }
 
     /// The banks as this replica has them, which may be out of date.
     pub fn registry(&self) -> Arc<Registry> {
         self.replica.read(|ledger, _| ledger.registry().clone())
-    }
-
-    /// As [`Api::registry`], but it seldom waits for the machine, and may lack the newest banks.
-    pub fn likely_registry(&self) -> Arc<Registry> {
-        let now = Seen::now(&self.replica);
-        let recent = self.recent_registry.lock().clone();
-        if let Some((registry, _)) = recent.filter(|(_, seen)| seen.is_recent(now)) {
-            return registry;
-        }
-        let registry = self.registry();
-        *self.recent_registry.lock() = Some((registry.clone(), now));
-        registry
     }
 
     /// Catches up with every acknowledged write, and then checks the token.

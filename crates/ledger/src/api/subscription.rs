@@ -128,6 +128,7 @@ impl Subscription {
         if recent.is_in_memory() {
             return recent.read(UPDATES_PER_NOTIFICATION, &self.api.replica.view());
         }
+        let _pause = self.api.turns.beat.pause();
         let (turn, reader) = (
             self.api.turns.disk.take_patiently(&self.api.request, 1).await,
             self.api.reader.clone(),

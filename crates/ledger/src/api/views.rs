@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use alloy_primitives::{Address, B256};
+use alloy_primitives::{Address, B256, hex};
 use kestrel_protocol::{
     Leg, PublicKey, Submission,
     mandates::{Mandates, StandIns},
@@ -31,7 +31,12 @@ impl From<u64> for Quantity {
 
 impl Serialize for Quantity {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(&format_args!("{:#x}", self.0))
+        // An update has six of these, and the formatting machinery would take most of its time.
+        let (mut text, digits) = ([0; 34], self.0.checked_ilog2().unwrap_or(0) as usize / 4 + 1);
+        hex::encode_to_slice(self.0.to_be_bytes(), &mut text[2..]).expect("it has 32 digits");
+        let text = &mut text[32 - digits..];
+        text[..2].copy_from_slice(b"0x");
+        serializer.serialize_str(str::from_utf8(text).expect("digits are text"))
     }
 }
 
@@ -320,5 +325,17 @@ pub fn commit(submission: &Submission, leg_count: usize, is_whole: bool) -> Comm
         leg_count: Quantity(leg_count as u128),
         legs,
         submission: is_whole.then_some(submission),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quantity_has_no_leading_zero() {
+        for number in (0..128).flat_map(|bit| [(1 << bit) - 1, 1 << bit]).chain([u128::MAX]) {
+            assert_eq!(render(&Quantity(number)).get(), format!("\"{number:#x}\""));
+        }
     }
 }

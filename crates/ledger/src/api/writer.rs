@@ -1,9 +1,10 @@
 //! Gets the writes of this replica's clients into Raft entries, and their results back.
 
-use std::{sync::Arc, time::Duration};
+use std::{cell::LazyCell, sync::Arc, time::Duration};
 
 use kestrel_admission::{Budget, Request};
 use kestrel_net::{
+    Beat,
     batcher::{Batcher, Shape},
     blocking, next_tick,
 };
@@ -52,17 +53,24 @@ pub struct Writer {
     repeats: Batcher<Write, Option<Outcome>>,
     passing: Passing,
     waiting: Budget,
+    beat: Beat,
 }
 
 impl Writer {
     /// All banks together may have `most_open` allocations and deposits.
-    pub fn spawn(replica: &Replica<Ledger>, reader: Arc<Reader>, most_open: usize) -> Self {
+    pub fn spawn(
+        replica: &Replica<Ledger>,
+        reader: Arc<Reader>,
+        most_open: usize,
+        beat: Beat,
+    ) -> Self {
         let shape =
             Shape { queue: QUEUED_WRITES, batch: WRITES_PER_ENTRY, slots: ENTRIES_IN_FLIGHT };
         let answering = replica.clone();
-        let batcher = Batcher::spawn_overtaking(shape, EXTRA_ENTRIES_IN_FLIGHT, move |writes| {
-            answer_current(answering.clone(), writes, most_open)
-        });
+        let batcher =
+            Batcher::spawn_overtaking(shape.going_last(), EXTRA_ENTRIES_IN_FLIGHT, move |writes| {
+                answer_current(answering.clone(), writes, most_open)
+            });
         let shape = Shape { queue: QUEUED_WRITES, batch: REPEATS_PER_READ, slots: REPEAT_READERS };
         let repeats = Batcher::spawn(shape, move |writes: Vec<Write>| {
             let reader = reader.clone();
@@ -72,25 +80,26 @@ impl Writer {
             })
         });
         let (passing, waiting) = (Passing::spawn(replica), Budget::new(WAITING_WRITES));
-        Self { replica: replica.clone(), batcher, repeats, passing, waiting }
+        Self { replica: replica.clone(), batcher, repeats, passing, waiting, beat }
     }
 
     /// A write that the machine queues waits here, and not in the batcher, so that it does not
     /// hold up the operator's.
     pub async fn write(
         &self,
-        write: Write,
+        write: &Write,
         forced_s: u64,
         request: &Request,
     ) -> Result<Answered, Error> {
+        self.beat.note();
         let submit = async || {
             self.batcher.submit((write.clone(), forced_s)).await.map_err(|_| Error::Busy)?
         };
         let written = match submit().await {
             // This replica may not have applied the write's first copy, or what made room for it.
             Err(Error::OverShare) => {
-                self.replica.barrier().await?;
-                submit().await
+                Box::pin(self.replica.barrier()).await?;
+                Box::pin(submit()).await
             }
             written => written,
         };
@@ -111,16 +120,19 @@ impl Writer {
                 // With no room there, it keeps its place among the running writes.
                 let _place =
                     self.waiting.take_if_free(request, 1).inspect(|_| request.leave_turn());
-                let waited = timeout(QUEUED_TIMEOUT, self.until_passed(&write, version)).await;
-                waited.ok().flatten().ok_or(kestrel_raft::Error::InDoubt)?;
+                let waited =
+                    timeout(QUEUED_TIMEOUT, self.passing.until_passed(version, write)).await;
+                if let Some(done) = waited.ok().flatten().ok_or(kestrel_raft::Error::InDoubt)? {
+                    return Ok(Answered::Now(Ok(done)));
+                }
             }
             Written::Queued { wait } => {
-                let waited = timeout(QUEUED_TIMEOUT, self.until_ended(wait)).await;
+                let waited = Box::pin(timeout(QUEUED_TIMEOUT, self.until_ended(wait))).await;
                 waited.or(Err(kestrel_raft::Error::InDoubt))?;
             }
         }
         // The write may have applied just now, so even a full queue leaves it to the caller.
-        let outcome = self.repeats.submit(write).await.ok().flatten();
+        let outcome = Box::pin(self.repeats.submit(write.clone())).await.ok().flatten();
         Ok(match (outcome, &written) {
             (Some(outcome), Written::Noticed { .. }) => Answered::Now(outcome),
             (outcome, _) => Answered::Earlier {
@@ -130,17 +142,7 @@ impl Writer {
         })
     }
 
-    /// Returns once this replica has applied the write's last turn.
-    async fn until_passed(&self, write: &Write, version: u64) -> Option<()> {
-        let mut next = Some(version);
-        while let Some(version) = next {
-            self.passing.until_passed(version).await?;
-            next = self.replica.read(|ledger, _| ledger.notice_of(write));
-        }
-        Some(())
-    }
-
-    /// The same for the edits' wait with this number, which only protocol version 5 has.
+    /// Returns once this replica has ended the edits' wait with this number, which only protocol version 5 has.
     async fn until_ended(&self, wait: u64) {
         while self.replica.read(|ledger, _| ledger.edit_waits_ended()) < wait {
             next_tick(PAUSE_POLL).await;
@@ -177,10 +179,9 @@ async fn answer(
     if !replica.status().borrow().in_touch {
         return replicate(replica, forced_s, writes, None).await;
     }
-    let (screened, banks) =
-        replica.read(|ledger, _| (Some(ledger.screened()), ledger.registry().banks().len()));
-    let room = Room { most_open, banks };
-    let (over_share, view) = (over_share(&replica, &writes, room), replica.view());
+    let (screened, over_share) =
+        replica.read(|ledger, _| (Some(ledger.screened()), over_share(ledger, &writes, most_open)));
+    let view = replica.view();
     let at_once = |(write, is_over): (&Write, bool)| match write.is_repeat(&view) {
         true => Some(Ok((Written::Repeated, false))),
         false => is_over.then_some(Err(Error::OverShare)),
@@ -209,21 +210,18 @@ impl Room {
 }
 
 /// Which writes would add to the live state of a bank that has its share.
-fn over_share(replica: &Replica<Ledger>, writes: &[Write], room: Room) -> Vec<bool> {
-    let creator = |write: &Write| match write.party {
-        Party::Bank(bank) if write.action.opens_source() => Some(bank),
-        _ => None,
+fn over_share(ledger: &Ledger, writes: &[Write], most_open: usize) -> Vec<bool> {
+    let (room, all) = (
+        Room { most_open, banks: ledger.registry().banks().len() },
+        LazyCell::new(|| ledger.open_count()),
+    );
+    let is_over = |write: &Write| match write.party {
+        Party::Bank(bank) if write.action.opens_source() => {
+            room.is_over(ledger.open_count_of(bank), *all)
+        }
+        _ => false,
     };
-    if !writes.iter().any(|write| creator(write).is_some()) {
-        return vec![false; writes.len()];
-    }
-    replica.read(|ledger, _| {
-        let all = ledger.open_count();
-        let is_over = |write| {
-            creator(write).is_some_and(|bank| room.is_over(ledger.open_count_of(bank), all))
-        };
-        writes.iter().map(is_over).collect()
-    })
+    writes.iter().map(is_over).collect()
 }
 
 async fn replicate(

@@ -24,6 +24,7 @@ use crate::{
 };
 
 impl Api {
+    /// Whatever few writes wait for is boxed, since each write's state is copied several times.
     pub async fn change(
         &self,
         method: Change,
@@ -37,20 +38,23 @@ impl Api {
             method.allows(party) || party == Party::Approver && method.allows(Party::Operator)
         };
         // Only a refusal needs this replica to be up to date.
-        let likely = self.likely_holder(credential).ok();
+        let likely = self.recent.holder(credential).ok();
         let party = match likely {
             Some(Holder { party, may_write: true, .. }) if method.allows(party) => party,
-            _ => match self.admit_writer(credential, is_passed_on).await {
+            _ => match Box::pin(self.admit_writer(credential, is_passed_on)).await {
+                admitted if matches!(method, Change::RotateOwnToken) => {
+                    self.despite_rotation(admitted, credential)?
+                }
                 admitted if method.is_for_banks_in_review() => {
                     self.despite_review(admitted, credential)?
                 }
                 admitted => admitted?,
             },
         };
-        let mut registry = self.likely_registry();
+        let mut registry = self.recent.registry();
         let mut parsed = self.command(party, method, params, &registry).await;
         if let Err(Error::Unknown { .. }) = parsed {
-            self.replica.barrier().await?;
+            Box::pin(self.replica.barrier()).await?;
             registry = self.registry();
             parsed = self.command(party, method, params, &registry).await;
         }
@@ -64,17 +68,17 @@ impl Api {
         self.check_version(&action).await?;
         let write = Write { party, token_hash: credential.0, command_id, action };
         if party.is_officer() {
-            self.check_pass(&write, pass).await?;
+            Box::pin(self.check_pass(&write, pass)).await?;
         }
         let ends_own_token = matches!(write.action, Action::RotateOwnToken(_));
         let only_restricts =
             write.action.only_restricts() || (ends_own_token && party.is_officer());
         if !only_restricts && likely.is_none_or(|it| it.awaits_activation) {
-            self.check_activated(&write).await?;
+            Box::pin(self.check_activated(&write)).await?;
         }
         // Repeats are not rationed, so they must not cause uploads.
         let is_new_act = write.is_privileged() && !write.is_repeat(&self.replica.view());
-        let done = self.write(write, forced_s).await;
+        let done = self.write(&write, forced_s).await;
         let has_ended_secret = match done {
             Ok(Done::Takeover(_, stage)) => stage == Stage::Settled || ends_own_token,
             Ok(Done::Order(ref order, _, Some(_))) => order.action.key_set().is_some(),
@@ -82,8 +86,9 @@ impl Api {
             Ok(Done::KeyRotated { .. } | Done::Confirmers(_)) => true,
             _ => false,
         };
-        let is_unarchived =
-            has_ended_secret && self.uploads && !await_upload(&self.net, is_new_act).await;
+        let is_unarchived = has_ended_secret
+            && self.uploads
+            && !Box::pin(await_upload(&self.net, is_new_act)).await;
         // A first result may have been read from tables that have been replaced since.
         if self.replica.forced_s() != forced_s {
             return Err(kestrel_raft::Error::InDoubt.into());
@@ -91,7 +96,7 @@ impl Api {
         let done = if is_unarchived { Err(Error::NotArchived) } else { done }?;
         // The leader's answer can name a bank whose admission this replica has yet to apply.
         if let Some(bank) = done.newest_bank().filter(|bank| !registry.has(*bank)) {
-            let newer = self.replica.barrier().await.ok().map(|_| self.registry());
+            let newer = Box::pin(self.replica.barrier()).await.ok().map(|_| self.registry());
             registry = newer.filter(|it| it.has(bank)).ok_or(kestrel_raft::Error::InDoubt)?;
         }
         Ok(result(done, &registry))
@@ -101,7 +106,7 @@ impl Api {
     async fn check_version(&self, action: &Action) -> Result<(), Error> {
         let check = || self.replica.read(|ledger, _| ledger.check_version(action));
         if action.needed_fork().is_some() && check().is_err() {
-            self.replica.barrier().await?;
+            Box::pin(self.replica.barrier()).await?;
             check()?;
         }
         Ok(())
@@ -120,25 +125,27 @@ impl Api {
         Ok(())
     }
 
-    async fn write(&self, write: Write, forced_s: u64) -> Result<Done, Error> {
+    async fn write(&self, write: &Write, forced_s: u64) -> Result<Done, Error> {
         let (credential, party) = (Credential(write.token_hash), write.party);
         let is_for_review = write.action.only_restricts() || write.action == Action::Rejoin;
-        let (outcome, may_be_own) =
-            match self.writer.write(write.clone(), forced_s, &self.request).await {
-                Ok(Answered::Now(outcome)) => return outcome.map_err(Error::of_command),
-                Ok(Answered::Earlier { outcome: Some(outcome), may_be_own }) => {
-                    (Ok(outcome), may_be_own)
-                }
-                Ok(Answered::Earlier { outcome: None, may_be_own }) => {
-                    (self.old_outcome(write).await, may_be_own)
-                }
-                Err(Error::OverShare) => (Err(Error::OverShare), false),
-                Err(error) => return Err(error),
-            };
+        let is_rotation = matches!(write.action, Action::RotateOwnToken(_));
+        let (outcome, may_be_own) = match self.writer.write(write, forced_s, &self.request).await {
+            Ok(Answered::Now(outcome)) => return outcome.map_err(Error::of_command),
+            Ok(Answered::Earlier { outcome: Some(outcome), may_be_own }) => {
+                (Ok(outcome), may_be_own)
+            }
+            Ok(Answered::Earlier { outcome: None, may_be_own }) => {
+                (Box::pin(self.old_outcome(write.clone())).await, may_be_own)
+            }
+            Err(Error::OverShare) => (Err(Error::OverShare), false),
+            Err(error) => return Err(error),
+        };
         // The machine has not checked the token for this answer, which may be another request's.
-        let mut admitted = self.admit(credential, |now| now == party).await;
+        let mut admitted = Box::pin(self.admit(credential, |now| now == party)).await;
         if is_for_review {
             admitted = self.despite_review(admitted, credential);
+        } else if is_rotation {
+            admitted = self.despite_rotation(admitted, credential);
         }
         match admitted.and(outcome) {
             Ok(outcome) => outcome.map_err(Error::of_command),

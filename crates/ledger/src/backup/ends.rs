@@ -5,7 +5,11 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use kestrel_archive::Archive;
 use kestrel_net::blocking;
-use kestrel_protocol::{BlockHash, Position, Question, holds::ExtendHolds, ledger::Recovery};
+use kestrel_protocol::{
+    BlockHash, Position, Proposal, Question,
+    holds::ExtendHolds,
+    ledger::{Heartbeat, Recovery},
+};
 use kestrel_raft::{
     Bytes, Machine,
     admin::{Entries, Origin},
@@ -30,6 +34,9 @@ pub(crate) struct Ends {
 pub(crate) struct End {
     /// Its number and hash, and a time at which the history was running.
     pub head: Option<(u64, BlockHash, u64)>,
+    /// The number, hash and end of the last block that it has surely committed. That is the head's
+    /// parent, or a snapshot's head.
+    pub committed: Option<(u64, BlockHash, Position)>,
     /// Where in the log the last block starts that it opened.
     pub opened_at: Option<Position>,
 }
@@ -58,49 +65,57 @@ impl Ends {
         pieces.sort_by_key(|piece| std::cmp::Reverse(piece.last));
         let (mut end, mut fetched) = (End::default(), Piece::fetch_each(&self.archive, pieces));
         let opened_by_ms = history.life.last_ms.saturating_sub(SEALING_MS);
-        while (end.head.is_none() || end.opened_at.is_none())
+        let mut parent = None;
+        while (end.committed.is_none() || end.opened_at.is_none())
             && let Some((_, entries)) = fetched.try_next().await?
         {
             let Ok(entries) = entries else { continue };
-            let older = blocking(move || End::within(&entries, opened_by_ms)).await?;
-            end =
-                End { head: end.head.or(older.head), opened_at: end.opened_at.or(older.opened_at) };
+            let (commits, opened_at) = blocking(move || scan(&entries, opened_by_ms)).await?;
+            end.opened_at = end.opened_at.or(opened_at);
+            for Proposal { header, manifest } in commits.into_iter().rev() {
+                let hash = header.hash();
+                end.head.get_or_insert((header.number, hash, header.timestamp * 1000));
+                // Only a child of the head is replicated, even if it is then rejected.
+                if *parent.get_or_insert(header.parent_hash) == hash {
+                    end.committed = Some((header.number, hash, manifest.end()));
+                }
+            }
         }
-        if let Some(snapshot) = snapshot.filter(|_| end.head.is_none()) {
-            end.head = self.head_in(snapshot).await?;
+        if let Some(snapshot) = snapshot.filter(|_| end.committed.is_none())
+            && let Some(head) = self.head_in(snapshot).await?
+        {
+            // The snapshot may be from long after that commit, so its time says nothing of blocks.
+            end.head.get_or_insert((head.number, head.hash, 0));
+            end.committed = Some((head.number, head.hash, head.end));
         }
         Ok(end)
     }
 
-    async fn head_in(&self, snapshot: &Snapshot) -> anyhow::Result<Option<(u64, BlockHash, u64)>> {
+    async fn head_in(&self, snapshot: &Snapshot) -> anyhow::Result<Option<Heartbeat>> {
         let keep = |table, _: &Bytes, _: &Bytes| table == ROOT;
         let Ok(contents) = snapshot.scan(&self.archive, self.origin, keep).await? else {
             return Ok(None);
         };
         let config = self.config.clone();
-        let head = blocking(move || Ledger::load(&config, &contents.tables).heartbeat()).await;
-        // The snapshot may be from long after that commit, so its time says nothing of blocks.
-        Ok(Some((head.number, head.hash, 0)))
+        Ok(Some(blocking(move || Ledger::load(&config, &contents.tables).heartbeat()).await))
     }
 }
 
-impl End {
-    /// A commit that the ledger went on to reject counts too, since nothing here replays it.
-    fn within(entries: &Entries, opened_by_ms: u64) -> postcard::Result<Self> {
-        let mut end = Self::default();
-        for (time_ms, command) in entries.commands_after(0) {
-            let entry = postcard::from_bytes(command)?;
-            if let Entry::V2(command) = &entry {
-                end.opened_at =
-                    opening(command).filter(|_| time_ms <= opened_by_ms).or(end.opened_at);
-            }
-            if let Some(block) = entry.into_commit() {
-                let header = block.header;
-                end.head = Some((header.number, header.hash(), header.timestamp * 1000));
-            }
+/// The commits among these entries, and the last opening. A commit that the ledger went on to reject
+/// counts too, since nothing here replays it.
+fn scan(
+    entries: &Entries,
+    opened_by_ms: u64,
+) -> postcard::Result<(Vec<Proposal>, Option<Position>)> {
+    let (mut commits, mut opened_at) = (Vec::new(), None);
+    for (time_ms, command) in entries.commands_after(0) {
+        let entry = postcard::from_bytes(command)?;
+        if let Entry::V2(command) = &entry {
+            opened_at = opening(command).filter(|_| time_ms <= opened_by_ms).or(opened_at);
         }
-        Ok(end)
+        commits.extend(entry.into_commit());
     }
+    Ok((commits, opened_at))
 }
 
 fn opening(command: &Command) -> Option<Position> {

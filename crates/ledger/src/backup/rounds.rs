@@ -2,7 +2,13 @@
 //!
 //! A restore revives any token or key whose end the archive lacks, so such an end is uploaded at once.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use kestrel_net::{CallError, Caller, Net};
 use kestrel_protocol::{Role, ledger::AwaitUpload};
@@ -10,7 +16,7 @@ use kestrel_raft::Replica;
 use kestrel_retention::PIECE_INTERVAL;
 use tokio::{
     sync::{Notify, watch},
-    time::{Instant, timeout},
+    time::timeout,
 };
 
 use crate::rules::Ledger;
@@ -29,8 +35,9 @@ pub(crate) async fn await_upload(net: &Net, is_urgent: bool) -> bool {
 #[derive(Default)]
 pub(super) struct Rounds {
     hurry: Notify,
-    /// When the last round that succeeded began.
-    last_began: watch::Sender<Option<Instant>>,
+    /// Rounds are numbered, since a clock may give a round and a later request the same time.
+    last_begun: AtomicU64,
+    last_succeeded: watch::Sender<u64>,
 }
 
 impl Rounds {
@@ -47,23 +54,53 @@ impl Rounds {
         call: AwaitUpload,
     ) -> Result<(), CallError> {
         replica.barrier().await?;
-        let asked = Some(Instant::now());
+        let uploaded = self.next_success();
         if call.is_urgent {
             self.hurry.notify_one();
         }
-        let (mut last_began, mut status) = (self.last_began.subscribe(), replica.status());
+        let mut status = replica.status();
         tokio::select! {
-            _ = last_began.wait_for(|began| *began >= asked) => return Ok(()),
+            () = uploaded => return Ok(()),
             _ = status.wait_for(|status| !status.leading) => {}
         }
         Err(CallError::NotLeader { hint: status.borrow().leader.clone() })
     }
 
-    pub fn note_success(&self, began: Instant) {
-        self.last_began.send_replace(Some(began));
+    /// Ends once a round that begins after this call has succeeded.
+    fn next_success(&self) -> impl Future<Output = ()> {
+        let (begun, mut succeeded) =
+            (self.last_begun.load(SeqCst), self.last_succeeded.subscribe());
+        async move { _ = succeeded.wait_for(|number| *number > begun).await }
+    }
+
+    /// Returns the round's number.
+    pub fn begin(&self) -> u64 {
+        self.last_begun.fetch_add(1, SeqCst) + 1
+    }
+
+    pub fn note_success(&self, number: u64) {
+        self.last_succeeded.send_replace(number);
     }
 
     pub async fn until_due(&self) {
         timeout(PIECE_INTERVAL, self.hurry.notified()).await.ok();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::poll;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_round_that_was_under_way_answers_nobody_though_no_time_has_passed() {
+        let rounds = Rounds::default();
+        let under_way = rounds.begin();
+        let mut uploaded = std::pin::pin!(rounds.next_success());
+        rounds.note_success(under_way);
+        assert!(poll!(&mut uploaded).is_pending());
+        rounds.note_success(rounds.begin());
+        assert!(poll!(&mut uploaded).is_ready());
     }
 }

@@ -163,13 +163,14 @@ impl BackingUp {
                 kestrel_net::next_tick(LEADER_POLL).await;
                 continue;
             }
-            let (began, round) = (Instant::now(), self.round(&mut stored, is_retry).await);
+            let (began, number) = (Instant::now(), self.rounds.begin());
+            let round = self.round(&mut stored, is_retry).await;
             is_retry = round.is_err();
             let covered = stored.as_ref().filter(|it| it.snapshot_bytes.is_some());
             self.shared.lock().restorable = covered.map(|it| (it.lineage, it.last));
             if round.is_ok() && covered.is_some() {
                 self.watch.current_at(began);
-                self.rounds.note_success(began);
+                self.rounds.note_success(number);
             }
             self.watch.upload_problem(problem(round));
             self.rounds.until_due().await;

@@ -1,12 +1,18 @@
 //! The ledger under review, as a search sees it. No block commits until the review ends.
 
+use alloy_primitives::Address;
 use kestrel_net::blocking;
 use kestrel_node::Node;
-use kestrel_protocol::{BlockHash, ledger::Recovery, undone::BlockLink};
+use kestrel_protocol::{
+    BlockHash,
+    ledger::{Heartbeat, Recovery, ShowSignedHead},
+    terms::{Handover, MAX_HANDOVERS},
+    undone::BlockLink,
+};
 use kestrel_raft::Replica;
 use kestrel_refusals::Restored;
 
-use crate::rules::{Deed, Ledger, read_acts, read_proposal};
+use crate::rules::{Deed, KeyOf, Ledger, read_acts, read_proposal};
 
 #[derive(Clone)]
 pub(super) struct Chain {
@@ -15,8 +21,12 @@ pub(super) struct Chain {
     head: BlockLink,
     /// The history in which the head was built.
     head_history: Recovery,
+    /// The history of the log that it was built on.
+    pub head_log_forced_s: u64,
     /// The end of the last review.
     reopened_ms: u64,
+    /// The account for fees, and when the officers set it. That is as late as can be, if in this review.
+    fees: (Address, u64),
 }
 
 impl Chain {
@@ -25,7 +35,15 @@ impl Chain {
         let (head, recoveries) = replica.read(|it, _| (it.heartbeat(), it.head_recoveries()));
         blocking(move || {
             let tables = replica.view();
-            let reopened = read_acts(0, &tables).filter(|it| it.deed == Deed::Reopened).last();
+            let last_ms = |is_wanted: fn(&Deed) -> bool| {
+                let acts = read_acts(0, &tables).filter(|it| is_wanted(&it.deed));
+                acts.last().map_or(0, |it| it.time_ms)
+            };
+            let (account, is_renewed) = replica.read(|it, tables| {
+                let account = it.schedule().newest().params.operator;
+                (account, it.renewed_keys(tables).contains(&KeyOf::Fees))
+            });
+            let set_ms = last_ms(|deed| deed.key_set() == Some(KeyOf::Fees));
             let header = read_proposal(head.number, &tables).map(|it| it.header);
             let (parent, timestamp_s) = header.map(|it| (it.parent_hash, it.timestamp)).unzip();
             let (parent, timestamp_s) = (parent.unwrap_or_default(), timestamp_s.unwrap_or(0));
@@ -37,11 +55,37 @@ impl Chain {
                     generation: recoveries.generation,
                     forced_s: recoveries.ledger_forced_s,
                 },
-                reopened_ms: reopened.map_or(0, |it| it.time_ms),
+                head_log_forced_s: recoveries.log_forced_s,
+                reopened_ms: last_ms(|deed| *deed == Deed::Reopened),
+                fees: (account, if is_renewed { u64::MAX } else { set_ms }),
                 replica,
             }
         })
         .await
+    }
+
+    /// The heartbeat in an update, if Harrowgate signed it in a lost history. The key must be one that
+    /// the head or a waiting amendment names, or follow from one.
+    pub fn authenticate(
+        &self,
+        ShowSignedHead { signed, handovers }: &ShowSignedHead,
+    ) -> Option<Heartbeat> {
+        let (chain_id, own) = self.replica.read(|ledger, _| {
+            let (at_head, newest) = (ledger.params(), &ledger.schedule().newest().params);
+            (at_head.chain_id, [at_head.ledger_key, newest.ledger_key])
+        });
+        let (update, key) = signed.claims()?;
+        let key = key.unwrap_or(own[0].into());
+        let is_authentic = self.has_lost(update.heartbeat.recovery())
+            && handovers.len() <= MAX_HANDOVERS
+            && signed.is_signed_by(chain_id, key)
+            && own.into_iter().any(|own| Handover::lead_to(chain_id, handovers, own, key));
+        is_authentic.then_some(update.heartbeat)
+    }
+
+    /// Whether a lost history that paid fees to `account` at that time had replaced the present one.
+    pub fn has_revived_fees(&self, (time_ms, account): (u64, Address)) -> bool {
+        account != self.fees.0 && time_ms >= self.fees.1
     }
 
     /// Whether it is another history than the present one, and its wallets were this chain's.

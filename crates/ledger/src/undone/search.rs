@@ -12,13 +12,13 @@ use kestrel_archive::Archive;
 use kestrel_net::{Net, blocking};
 use kestrel_node::{Node, archive::folder_of};
 use kestrel_protocol::{
-    Amendment, Role, TxHash,
+    Amendment, Fork, Role, TxHash,
     ledger::Recovery,
-    undone::{Findings, Gap, KeepRefused, ReadStoredRefusals},
+    undone::{FenceExpiries, Findings, Gap, KeepRefused, ReadStoredRefusals, as_reverted},
 };
 use kestrel_raft::{Replica, admin::Origin};
 use kestrel_refusals::{
-    Block, Evidence, Restored,
+    Block, Commit, Evidence, Restored,
     archived::{self, Object},
     split,
 };
@@ -76,11 +76,14 @@ struct News {
     room: usize,
     hashes: BTreeSet<TxHash>,
     has_overflowed: bool,
+    /// The rules cannot tell a revert from a refusal, and nor can a search. So each hash is listed as both.
+    lists_both: bool,
 }
 
 impl News {
     fn extend(&mut self, hashes: Vec<TxHash>) {
-        for hash in hashes.into_iter().filter(|it| !self.known.contains(it)) {
+        let others = hashes.iter().filter(|_| self.lists_both).map(|it| as_reverted(*it));
+        for hash in hashes.iter().copied().chain(others).filter(|it| !self.known.contains(it)) {
             if self.hashes.len() < self.room {
                 self.hashes.insert(hash);
             }
@@ -95,14 +98,9 @@ impl<'a> Search<'a> {
     }
 
     pub async fn run(&mut self) -> anyhow::Result<Findings> {
-        let Sources { net, replica, archive } = self.sources;
-        replica.barrier().await?;
-        let chain = Chain::read(replica, self.review).await;
-        let ((), archived) = tokio::join!(
-            self.survivors.read(net, &self.evidence),
-            read_archive(archive.as_ref(), &chain, &self.evidence)
-        );
-        let unread = self.unread_sources(archived.err());
+        let Sources { net, replica, .. } = self.sources;
+        let reported = replica.read(|ledger, _| ledger.log_forced_s());
+        let (chain, unread) = self.read_sources(reported.unwrap_or(0)).await?;
         let (mut news, mut gaps, mut last) = self.collect(&chain).await;
         // Blocks of release 0.5.0 have no entries, and nor have those that every rpc node missed.
         if let Some(last_block) = gaps.iter().chain(&unread).map(last_block_of).max() {
@@ -112,25 +110,90 @@ impl<'a> Search<'a> {
             (news, gaps, last) = self.collect(&chain).await;
             news.extend(reported);
         }
-        gaps.drain(..gaps.len().saturating_sub(MOST_GAPS));
-        gaps.extend(unread.into_iter().chain(news.has_overflowed.then_some(Gap::Overflow)));
-
-        let report = KeepRefused { after: self.review, hashes: news.hashes };
-        let (hashes, count) = (report.hashes.clone(), report.hashes.len());
-        if count > 0 {
-            replica.propose(Command::KeepRefused(report.into()).into()).await?;
-            // An rpc node of release 0.5.0 may have taken the room meanwhile.
-            let known = self.news().await.known;
-            anyhow::ensure!(hashes.iter().all(|it| known.contains(it)), "the list has changed");
-        }
         self.carry_deadlines_over(&chain).await?;
+        // If the log has yet to report, what it has lost is listed when it does.
+        let log_forced_s = replica.read(|ledger, _| ledger.log_forced_s());
+        gaps.extend(self.fetch_all(self.expiries(&chain, log_forced_s), &mut news).await);
+        gaps.drain(..gaps.len().saturating_sub(MOST_GAPS));
+        gaps.extend(unread.into_iter().chain(self.list(news).await?));
         let listed = replica.read(|ledger, _| ledger.lost_refusal_count()) as u64;
-        Ok(Findings { listed, gaps, last })
+        let lost_fee_account = self.survivors.lost_fee_account(&chain);
+        Ok(Findings { listed, gaps, last, lost_fee_account })
+    }
+
+    /// Lists only what had expired, and may be missing from the log's history `log_forced_s`. More than
+    /// fit are listed only in the last search, since an earlier one may have missed the newest.
+    pub async fn list_expiries(
+        &mut self,
+        log_forced_s: u64,
+        is_last: bool,
+    ) -> anyhow::Result<Vec<Gap>> {
+        let ((chain, mut gaps), mut news) =
+            (self.read_sources(log_forced_s).await?, self.news().await);
+        gaps.extend(self.emptied_nodes(&chain));
+        gaps.extend(self.fetch_all(self.expiries(&chain, Some(log_forced_s)), &mut news).await);
+        gaps.dedup();
+        gaps.truncate(MOST_GAPS);
+        gaps.extend(match news.has_overflowed && !is_last {
+            true => Some(Gap::Overflow),
+            false => self.list(news).await?,
+        });
+        Ok(gaps)
+    }
+
+    /// An expiry has no parent, so nothing shows that the archive has missed the last ones. In a review
+    /// the operator vouches for the record's end instead.
+    fn emptied_nodes(&self, chain: &Chain) -> Option<Gap> {
+        let (survivors, head_s) = (&self.survivors, chain.head().timestamp_s);
+        let nodes = self
+            .rpc_nodes(|it| survivors.has_answered(it) && !survivors.has_journal_from(it, head_s));
+        let is_in_review = self.sources.replica.read(|ledger, _| ledger.is_closed());
+        (!nodes.is_empty() && !is_in_review).then_some(Gap::Emptied { nodes })
+    }
+
+    fn rpc_nodes(&self, is_wanted: impl Fn(&str) -> bool) -> Vec<String> {
+        let topology = self.sources.net.topology();
+        topology.of_role(Role::Rpc).map(|it| it.name.clone()).filter(|it| is_wanted(it)).collect()
+    }
+
+    /// It also gives the sources that could not be read. `log_forced_s` is the log's present history, or 0.
+    async fn read_sources(&mut self, log_forced_s: u64) -> anyhow::Result<(Chain, Vec<Gap>)> {
+        let Sources { net, replica, archive } = self.sources;
+        replica.barrier().await?;
+        let chain = Chain::read(replica, self.review).await;
+        self.survivors.fence(net, FenceExpiries { history: self.review, log_forced_s }).await;
+        let ((), archived) = tokio::join!(
+            self.survivors.read(net, &chain, &self.evidence),
+            read_archive(archive.as_ref(), &chain, &self.evidence)
+        );
+        Ok((chain, self.unread_sources(archived.err())))
+    }
+
+    fn expiries(&self, chain: &Chain, log_forced_s: Option<u64>) -> Vec<(Block, bool)> {
+        let (evidence, at_head) = (self.evidence.lock(), chain.head_log_forced_s);
+        let lost = evidence.lost_expiries((chain, self.review), at_head, log_forced_s).into_iter();
+        let own = lost.filter(|(it, _)| it.history == self.review || chain.has_lost(it.history));
+        own.map(|(_, hashes)| (hashes.clone(), false)).collect()
+    }
+
+    async fn list(&self, news: News) -> anyhow::Result<Option<Gap>> {
+        if !news.hashes.is_empty() {
+            let report = KeepRefused { after: self.review, hashes: news.hashes.clone() };
+            self.sources.replica.submit(Command::KeepRefused(report.into()).into()).await?;
+            // An rpc node of release 0.5.0 may have taken the room meanwhile.
+            self.sources.replica.barrier().await?;
+            let known = self.news().await.known;
+            anyhow::ensure!(
+                news.hashes.iter().all(|it| known.contains(it)),
+                "the list has changed"
+            );
+        }
+        Ok(news.has_overflowed.then_some(Gap::Overflow))
     }
 
     async fn carry_deadlines_over(&self, chain: &Chain) -> anyhow::Result<()> {
         let (evidence, chain) = (self.evidence.clone(), chain.clone());
-        let end = move || evidence.lock().last_committed(&chain).map(|(_, block)| block.end);
+        let end = move || evidence.lock().last_committed(&chain).map(|it| it.end);
         let committed_end = blocking(end).await.unwrap_or_default();
         let mark_ms = self.survivors.mark_ms();
         let lost = LostDeadlines { after: self.review, committed_end, mark_ms };
@@ -142,9 +205,7 @@ impl<'a> Search<'a> {
 
     /// An entry may be only in the archive, or only in one journal.
     fn unread_sources(&self, archive: Option<anyhow::Error>) -> Vec<Gap> {
-        let topology = self.sources.net.topology();
-        let mut nodes = Vec::from_iter(topology.of_role(Role::Rpc).map(|it| it.name.clone()));
-        nodes.retain(|name| !self.survivors.has_answered(name));
+        let nodes = self.rpc_nodes(|name| !self.survivors.has_answered(name));
         let archive = archive.map(|problem| Gap::Archive(format!("{problem:#}")));
         archive.into_iter().chain((!nodes.is_empty()).then_some(Gap::Silent { nodes })).collect()
     }
@@ -152,8 +213,9 @@ impl<'a> Search<'a> {
     async fn news(&self) -> News {
         let replica = self.sources.replica.clone();
         let room = Amendment::MAX_REFUSED - replica.read(|ledger, _| ledger.lost_refusal_count());
+        let lists_both = !replica.read(|ledger, _| ledger.has(Fork::RevertsAreKept));
         let known = blocking(move || read_kept_refusals(&replica.view()).collect()).await;
-        News { known, room, hashes: BTreeSet::new(), has_overflowed: false }
+        News { known, room, hashes: BTreeSet::new(), has_overflowed: false, lists_both }
     }
 
     /// The newest blocks' refusals get the room first. It also gives [`Findings::last`].
@@ -166,7 +228,8 @@ impl<'a> Search<'a> {
             let undone = evidence.undone(&chain);
             let (newest, head) = (undone.blocks.first(), chain.head());
             let last = newest.map(|(_, it)| (it.number, it.timestamp_s));
-            let spared = evidence.last_committed(&chain).filter(|_| has_deadlines).map(|it| it.0);
+            let spared =
+                evidence.last_committed(&chain).filter(|_| has_deadlines).map(|it| it.hash);
             let blocks = undone.blocks.into_iter().map(|(hash, it)| (it, Some(hash) == spared));
             let refusing = blocks.filter(|(it, is_last)| {
                 *is_last || !it.refused.is_empty() || !it.objects.is_empty()
@@ -178,18 +241,24 @@ impl<'a> Search<'a> {
             )
         })
         .await;
+        let mut news = self.news().await;
+        gaps.extend(self.fetch_all(blocks, &mut news).await);
+        (news, gaps, last)
+    }
+
+    /// Each block comes with whether it is the last that committed.
+    async fn fetch_all(&self, blocks: Vec<(Block, bool)>, news: &mut News) -> Vec<Gap> {
         let archive = Mutex::new(self.sources.archive.as_ref().map(|(entries, _)| entries));
         let fetches =
             Vec::from_iter(blocks.into_iter().map(|(it, is_last)| fetch(it, is_last, &archive)));
-        let (mut news, mut fetched) =
-            (self.news().await, stream::iter(fetches).buffered(FETCHES_AT_ONCE));
+        let (mut gaps, mut fetched) = (Vec::new(), stream::iter(fetches).buffered(FETCHES_AT_ONCE));
         while !news.has_overflowed
             && let Some((hashes, gap)) = fetched.next().await
         {
             news.extend(hashes);
             gaps.extend(gap);
         }
-        (news, gaps, last)
+        gaps
     }
 }
 
@@ -198,15 +267,16 @@ fn last_block_of(gap: &Gap) -> u64 {
     if let Gap::Blocks(blocks) = gap { *blocks.end() } else { u64::MAX }
 }
 
-/// All the hashes that can be read, and a gap if some cannot. It gives up an archive that has gone
-/// away, so that the other fetches do not wait for it. What the last committed block had postponed
-/// counts as refused.
+/// All the hashes that can be read, the newest expiries first, and a gap if some cannot. It gives up an
+/// archive that has gone away, so that the other fetches do not wait for it. What the last committed
+/// block had postponed counts as refused.
 async fn fetch(
     block: Block,
     is_last: bool,
     archive: &Mutex<Option<&Archive>>,
 ) -> (Vec<TxHash>, Option<Gap>) {
     let (mut hashes, mut is_whole) = (Vec::from_iter(block.refused), true);
+    hashes.extend(block.expired.into_iter().rev());
     hashes.extend(block.postponed.into_iter().filter(|_| is_last));
     for object in block.objects {
         let Some(entries) = *archive.lock() else {
@@ -216,7 +286,7 @@ async fn fetch(
         match object.fetch(entries).await {
             Ok(fetched) => {
                 let (refused, postponed) = split(&fetched);
-                hashes.extend(refused.iter().chain(postponed.iter().filter(|_| is_last)));
+                hashes.extend(refused.iter().rev().chain(postponed.iter().filter(|_| is_last)));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot read what an undone block refused");
@@ -240,13 +310,15 @@ async fn read_archive(
     let Some((entries, ends)) = archive else { return Ok(()) };
     let histories = timeout(FIRST_CALL_LIMIT, archived::histories(entries)).await;
     for history in histories.context("it does not answer")?? {
-        let mut last_ms = 0;
+        let (mut last_ms, mut has_met_chain) = (0, false);
         let are_needless = |objects: &[Object]| {
             let mut blocks = objects.iter().map(|it| it.sealed.block);
             let times_ms = blocks.clone().map(|it| it.timestamp_s.saturating_mul(1000));
             last_ms = times_ms.fold(last_ms, u64::max);
+            // An expiry is filed under the head of its time, which may be well before its own block.
+            let meets_chain = blocks.any(|it| chain.has(it.number, it.hash));
             (last_ms > 0 && chain.ignores(history, last_ms))
-                || blocks.any(|it| chain.has(it.number, it.hash))
+                || std::mem::replace(&mut has_met_chain, meets_chain)
         };
         let objects = archived::list(entries, history, are_needless).await?;
         let mut evidence = evidence.lock();
@@ -257,6 +329,9 @@ async fn read_archive(
         let mut evidence = evidence.lock();
         if let Some((number, hash, time_ms)) = end.head {
             evidence.add_archived_head(history, number, hash, time_ms);
+            if let Some((number, hash, end)) = end.committed {
+                evidence.add_commit(Commit { end, number, hash, history, time_ms });
+            }
         }
         end.opened_at.into_iter().for_each(|position| evidence.add_opening(history, position));
     }
@@ -271,11 +346,21 @@ mod tests {
     fn hashes_that_are_listed_already_take_no_room_and_cause_no_overflow() {
         let hashes = |bytes: &[u8]| Vec::from_iter(bytes.iter().map(|it| TxHash::repeat_byte(*it)));
         let known = hashes(&[1, 2, 3]).into_iter().collect();
-        let mut news = News { known, room: 2, hashes: BTreeSet::new(), has_overflowed: false };
+        let (room, lists_both) = (2, false);
+        let mut news =
+            News { known, room, hashes: BTreeSet::new(), has_overflowed: false, lists_both };
         news.extend(hashes(&[1, 2, 9, 3, 8, 9]));
         assert!(!news.has_overflowed);
         news.extend(hashes(&[4]));
         assert!(news.has_overflowed);
         assert_eq!(Vec::from_iter(news.hashes), hashes(&[8, 9]));
+    }
+
+    #[test]
+    fn under_version_5_a_revert_is_listed_as_a_refusal() {
+        let (known, hashes) = Default::default();
+        let mut news = News { known, room: 2, hashes, has_overflowed: false, lists_both: true };
+        news.extend(vec![as_reverted(TxHash::repeat_byte(1))]);
+        assert!(news.hashes.contains(&TxHash::repeat_byte(1)));
     }
 }

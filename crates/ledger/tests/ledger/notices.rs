@@ -258,3 +258,18 @@ fn a_call_follows_only_its_own_builders_run_and_only_if_that_was_as_predicted() 
     assert_eq!(next(&mut world, "builder-1", 1, 1, DENIED), Some(Stopped::WrongPrediction));
     assert_eq!(next(&mut world, "builder-1", 1, 2, Answer::Held), Some(Stopped::Stale));
 }
+
+#[test]
+fn a_passed_notices_result_is_in_memory_only_for_that_very_write() {
+    let (mut world, id) = on_notice(None);
+    let write = world.command("alder", Action::Edit(id, Edit::TopUp(1)));
+    let other = Write { action: Action::Edit(id, Edit::TopUp(2)), ..write.clone() };
+    let Written::Noticed { version } = world.try_write(write.clone()) else { panic!("it applied") };
+    assert_eq!(world.try_write(other.clone()), Written::Noticed { version });
+    assert_eq!(world.ledger.done_on_notice(version, &write), None);
+
+    pass_all(&mut world);
+    let done = world.ledger.done_on_notice(version, &write).expect("it has just passed");
+    assert_eq!(outcome(&world, &write), Some(Ok(done.clone())));
+    assert_eq!(world.ledger.done_on_notice(version, &other), None);
+}

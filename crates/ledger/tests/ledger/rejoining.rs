@@ -5,10 +5,7 @@ use kestrel_ledger::rules::{
     Action, CarryOver, Command, CommandError, Done, Edit, KeyOf, Kind, NewReader, NewToken,
     Outcome, Party, Request, Restriction, Stage, State, Unfinished, Write, Written, token_hash,
 };
-use kestrel_protocol::{
-    Genesis, Reason, Role, VERSION,
-    ledger::{EndReview, SkipLostHistory},
-};
+use kestrel_protocol::{Genesis, Reason, Role, VERSION, ledger::SkipLostHistory};
 use serde_json::json;
 
 use crate::{
@@ -218,10 +215,7 @@ async fn after_a_forced_recovery_no_token_works_alone_until_its_party_has_rejoin
         (close(&group).await, group.cluster.client("operator", Role::Operator));
     let ledger = operator.group(Role::Ledger);
     ledger.call(&SkipLostHistory(review), TIMEOUT).await.unwrap();
-    ledger
-        .call(&EndReview { review, is_devnet: false, newest_keys: Vec::new() }, TIMEOUT)
-        .await
-        .unwrap();
+    crate::reviewing::reopen(&group, review).await;
 
     let (none, transfer) = (json!({}), json!({ "recipient": "birch", "amount": "0x1" }));
     let refusal = async |token, method| {

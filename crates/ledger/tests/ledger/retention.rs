@@ -144,7 +144,7 @@ fn an_id_that_was_looked_up_before_its_first_copy_applied_is_still_a_repeat() {
     start.try_write(write.clone());
     start.settle(std::slice::from_ref(&settled));
     // The machine remembers the first copy, then only just, and then no longer.
-    for (batches, restarts) in [(0, false), (0, true), (60, false), (120, false)] {
+    for (batches, restarts) in [(0, false), (0, true), (240, false), (480, false)] {
         let mut world = start.clone();
         if restarts {
             world.reload();

@@ -16,8 +16,9 @@ const CLOSED: &str = "closed_for_review";
 
 pub async fn reopen(group: &Group, review: Recovery) {
     let ledger = group.cluster.client("operator", Role::Operator).group(Role::Ledger);
+    let newest_keys = Vec::from_iter(crate::blocks::genesis().confirmers);
     ledger
-        .call(&EndReview { review, is_devnet: false, newest_keys: Vec::new() }, TIMEOUT)
+        .call(&EndReview { review, is_devnet: false, newest_keys, lost_fee_account: None }, TIMEOUT)
         .await
         .unwrap();
 }
@@ -26,7 +27,15 @@ pub async fn reopen(group: &Group, review: Recovery) {
 async fn reopen_without_archive(group: &Group, review: Recovery) {
     let ledger = group.cluster.client("operator", Role::Operator).group(Role::Ledger);
     let refusal = ledger
-        .call(&EndReview { review, is_devnet: false, newest_keys: Vec::new() }, TIMEOUT)
+        .call(
+            &EndReview {
+                review,
+                is_devnet: false,
+                newest_keys: Vec::new(),
+                lost_fee_account: None,
+            },
+            TIMEOUT,
+        )
         .await
         .unwrap_err();
     assert!(refusal.to_string().contains("--without-archive"), "{refusal}");

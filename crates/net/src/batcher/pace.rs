@@ -17,9 +17,30 @@ const SPAN: Duration = Duration::from_millis(250);
 /// A shape, and the least time between two batches that are not full, while requests are frequent.
 pub struct Paced(pub Shape, pub Duration);
 
-impl From<Shape> for Paced {
+/// A shape, and how its batches are gathered.
+pub struct Plan {
+    pub(super) shape: Shape,
+    pub(super) gap: Duration,
+    pub(super) goes_last: bool,
+}
+
+impl From<Paced> for Plan {
+    fn from(Paced(shape, gap): Paced) -> Self {
+        Self { shape, gap, goes_last: false }
+    }
+}
+
+impl From<Shape> for Plan {
     fn from(shape: Shape) -> Self {
-        Self(shape, Duration::ZERO)
+        Paced(shape, Duration::ZERO).into()
+    }
+}
+
+impl Shape {
+    /// A batch closes only once the thread's other tasks have run, so that it has a whole
+    /// [beat's](crate::Beat) requests.
+    pub fn going_last(self) -> Plan {
+        Plan { goes_last: true, ..self.into() }
     }
 }
 
@@ -49,7 +70,8 @@ impl Pace {
         self.is_worthwhile
     }
 
-    pub(super) async fn wait(&self) {
+    /// Returns once the next batch that is not full is due.
+    pub async fn wait(&self) {
         if self.is_worthwhile && self.last_at.elapsed() < self.gap {
             sleep_until(self.last_at + self.gap).await;
         }

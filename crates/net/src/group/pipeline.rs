@@ -24,6 +24,11 @@ use super::{
 use crate::{CallError, Peer};
 
 const MOST_PATIENCE: u32 = 8;
+/// However slow replies have been, it is asked after this long who leads, and a replaced leader is
+/// given up. Neither repeats a call to a replica that may still be the one to take it.
+const LONGEST_DELAY: Duration = Duration::from_millis(400);
+/// What replies took before such a pause says nothing of the next, and may be this node's own stall.
+const MEMORY: Duration = Duration::from_secs(1);
 
 type Answer<C> = oneshot::Sender<Result<<C as Call>::Reply, CallError>>;
 
@@ -46,10 +51,7 @@ impl Group {
     /// A stream fails once a call has waited for `limit` with no reply to it or to one before it.
     pub fn pipeline<C: Call>(self, limit: Duration) -> Pipeline<C> {
         let (calls, queued) = mpsc::unbounded_channel();
-        let hedging = Hedging::default();
-        tokio::spawn(
-            Carrier { group: self, limit, queued, hedging, failed: None, patience: 1 }.run(),
-        );
+        tokio::spawn(Carrier { group: self, limit, queued, failed: None, patience: 1 }.run());
         Pipeline { calls }
     }
 
@@ -78,7 +80,6 @@ struct Carrier<C: Call> {
     group: Group,
     limit: Duration,
     queued: mpsc::UnboundedReceiver<(C, Answer<C>)>,
-    hedging: Hedging,
     /// The replica whose stream failed last, until another stream has had a reply.
     failed: Option<String>,
     /// How many times the limit a call may wait. It doubles, so that a narrow link still carries one.
@@ -129,12 +130,13 @@ impl<C: Call> Carrier<C> {
         let mut replies = pin!(stream::once(bulk.duplex(requests, self.limit)).try_flatten());
         let mut news = group.experience.lock().news.subscribe();
         let silent = || CallError::InDoubt(format!("{} did not answer in time", peer.name()));
-        let (mut heard_at, mut is_moving, mut inquiry) = (None, false, None);
+        let (mut heard_at, mut is_moving, mut inquiry) = (None::<Instant>, false, None);
+        let mut hedging = Hedging::default();
         while !(is_moving && open.is_empty()) {
             // Once there is a better replica, this one gets no further call, and only has to keep answering.
             let is_asking = inquiry.is_some() && !is_moving;
-            let patience =
-                if is_asking { self.limit * self.patience } else { self.hedging.delay() };
+            let delay = hedging.delay().min(LONGEST_DELAY);
+            let patience = if is_asking { self.limit * self.patience } else { delay };
             let overdue_at =
                 open.front().map(|(at, _)| heard_at.unwrap_or(*at).max(*at) + patience);
             tokio::select! {
@@ -142,7 +144,7 @@ impl<C: Call> Carrier<C> {
                 reply = replies.next() => {
                     let reply = reply.ok_or_else(silent).flatten();
                     let Some((sent_at, _)) = open.front() else { return Ok(()) };
-                    self.hedging.answered(sent_at.elapsed(), 0);
+                    hedging.answered(sent_at.elapsed(), 0);
                     let reply = reply?;
                     open.pop_front().map(|(_, answer)| answer.send(Ok(reply)));
                     (inquiry, self.failed, self.patience) = (None, None, 1);
@@ -155,6 +157,9 @@ impl<C: Call> Carrier<C> {
                 }
                 call = self.queued.recv(), if !is_moving => {
                     let Some((call, answer)) = call else { return Ok(()) };
+                    if open.is_empty() && heard_at.is_some_and(|at| at.elapsed() > MEMORY) {
+                        hedging = Hedging::default();
+                    }
                     outgoing.send(call).ok();
                     open.push_back((Instant::now(), answer));
                 }

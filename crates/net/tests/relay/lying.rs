@@ -130,7 +130,7 @@ async fn a_relay_cannot_name_another_key() {
     let cluster = Cluster::start().await;
     let (params, own) = (&cluster.genesis.params, SecretKey::from(B256::repeat_byte(9)));
     let (chain_id, ledger_key) = (params.chain_id, own.public().into());
-    let terms = Terms { log: params.log_terms(), min_gas_price: 0, ledger_key };
+    let terms = Terms { log: params.log_terms(), min_gas_price: 0, ledger_key, fee_account: None };
     let lie = move |request: &FollowLedger| {
         let mut forged = update(request, 100_000);
         forged.heartbeat.terms = Some(terms);

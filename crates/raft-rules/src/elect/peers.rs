@@ -31,6 +31,8 @@ const SLOW_LINK_MS: u64 = 100;
 const SLOW_DISK_MS: u64 = 250;
 /// How far behind the group's median a replica must have applied to be called behind.
 const BEHIND_MS: u64 = 500;
+/// A voter's longest wait to apply is remembered for one or two spans of this length.
+const PEAK_SPAN_MS: u64 = 4_000;
 
 /// What a replica says about itself in each probe and each reply.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -68,6 +70,30 @@ struct Peer {
     samples_ms: VecDeque<u64>,
     /// When the newest probe that has been answered was sent.
     answered_ms: u64,
+    applying: Peak,
+}
+
+/// The highest recent reading.
+#[derive(Default)]
+struct Peak {
+    span: u64,
+    /// In that span, and in the one before.
+    highest_ms: [u64; 2],
+}
+
+impl Peak {
+    fn observe(&mut self, reading_ms: u64, now_ms: u64) {
+        let (span, [current, before]) = (now_ms / PEAK_SPAN_MS, self.highest_ms);
+        self.highest_ms = match span - std::mem::replace(&mut self.span, span) {
+            0 => [current.max(reading_ms), before],
+            1 => [reading_ms, current],
+            _ => [reading_ms, 0],
+        };
+    }
+
+    fn ms(&self) -> u64 {
+        self.highest_ms[0].max(self.highest_ms[1])
+    }
 }
 
 impl Peer {
@@ -89,6 +115,7 @@ pub struct Peers {
     /// Each voter's, as the topology has it.
     pub sites: BTreeMap<MemberId, String>,
     measured_ms: u64,
+    applying: Peak,
 }
 
 impl Peers {
@@ -101,6 +128,7 @@ impl Peers {
             others: BTreeMap::new(),
             sites: BTreeMap::new(),
             measured_ms: 0,
+            applying: Peak::default(),
         }
     }
 
@@ -115,6 +143,7 @@ impl Peers {
     /// Takes a report, which came with a reply if `asked_ms` says when its probe was sent.
     pub fn hear(&mut self, from: MemberId, report: Report, asked_ms: Option<u64>, now_ms: u64) {
         let Some(peer) = self.others.get_mut(&from) else { return };
+        peer.applying.observe(report.apply_ms, now_ms);
         (peer.report, peer.reported_ms) = (report, Some(now_ms));
         if let Some(asked_ms) = asked_ms {
             peer.answered_ms = peer.answered_ms.max(asked_ms);
@@ -128,6 +157,7 @@ impl Peers {
         let round_trips = self.others.iter().map(|(id, peer)| (*id, peer.round_trip_ms(now_ms)));
         self.own.round_trips_ms = round_trips.collect();
         self.measured_ms = now_ms;
+        self.applying.observe(self.own.apply_ms, now_ms);
     }
 
     /// A retiring leader may be alone in having the entry that retires it. Its log is then the
@@ -245,6 +275,20 @@ impl Peers {
         let rivals = self.reports().filter(move |(id, report)| *id != except && report.vouches);
         let staying = rivals.filter(|(_, report)| !report.is_draining);
         staying.map(|(id, _)| (id, self.commit_ms(id)))
+    }
+
+    /// How soon the best of them would commit in place of `leader`, under the present load.
+    ///
+    /// A heavy load makes each voter late now and then, and at any moment one of them is not. So none is
+    /// trusted to apply sooner than most followers have at their recent worst.
+    pub fn best_rival_ms(&self, leader: MemberId) -> Option<u64> {
+        let followers = self.fresh_reports().filter(|(id, _)| *id != leader);
+        let peak = |id| self.others.get(&id).map_or(&self.applying, |peer| &peer.applying).ms();
+        let peaks_ms = followers.map(|(id, _)| peak(id)).sorted_unstable().collect_vec();
+        // With two followers it is the lesser, so that one slow follower excuses no leader.
+        let usual_ms = peaks_ms.get(peaks_ms.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+        let under_load = |(id, ms)| ms + usual_ms.saturating_sub(self.report(id).apply_ms);
+        self.rivals(leader).map(under_load).min()
     }
 
     /// Whether all the running voters are quick, and none wants another leader.

@@ -249,7 +249,7 @@ impl Policy {
 
     fn judge(&mut self, leader: LeaderId, step_ms: u64, now_ms: u64) {
         let (id, peers) = (leader.node_id, &self.peers);
-        let best_ms = peers.rivals(id).map(|(_, rival_ms)| rival_ms).min();
+        let best_ms = peers.best_rival_ms(id);
         let excess_of = |leader_ms| best_ms.map_or(0, |best_ms| excess_ms(leader_ms, best_ms));
         let (is_own, mut excess_ms) = (id == peers.me, excess_of(peers.commit_ms(id)));
         // A load is no excuse for a leader that most voters do not hear.

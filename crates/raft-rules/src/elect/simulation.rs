@@ -427,6 +427,22 @@ fn a_load_that_slows_every_leader_soon_stops_causing_elections() {
 }
 
 #[test]
+fn a_load_that_stalls_each_replica_in_turn_causes_no_election_and_hides_no_slow_leader() {
+    for seed in 0..SEEDS / 2 {
+        let mut world = World::new(seed, healthy());
+        let (leader, count) = (world.leader(), world.replicas.len());
+        for turn in (leader + 1..).take(60) {
+            for (id, replica) in world.replicas.iter_mut().enumerate() {
+                replica.machine.apply_ms = if id == turn % count { 300 } else { 10 };
+            }
+            assert_eq!(world.run(500), [], "seed {seed}, turn {turn}");
+        }
+        world.replicas[leader].machine.apply_ms = 1_500;
+        assert_eq!(world.run(1_000).len(), 1, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_leader_whose_link_is_full_is_replaced_only_by_a_wider_one_or_for_another_fault() {
     let full = Machine { queue_ms: 100, ..healthy() };
     let cases = [

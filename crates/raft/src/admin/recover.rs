@@ -76,16 +76,14 @@ pub fn survivor<M: Machine>(data_dir: &Path) -> Result<Survivor, AdminError> {
     }
 }
 
-/// Makes the stopped replica in `data_dir` bootstrap its group anew if it starts soon. Whatever
-/// only other replicas held is lost for good, even if it was acknowledged. It lifts any alarm.
+/// Makes the stopped replica in `data_dir` bootstrap its group anew, once the others run on empty
+/// folders. The group goes on without whatever only they held. It lifts any alarm.
 pub fn force_recovery<M: Machine>(data_dir: &Path) -> Result<Holding, AdminError> {
-    // A write that is made while this runs must count as later than the order.
-    let now = Moment::now();
     let holding = survivor::<M>(data_dir)?.holding;
     let folder = Folder::of::<M>(data_dir);
     // A restored backup has no other way to start.
     if !folder.is_forced()? || folder.order()?.is_some() {
-        folder.set_order(Some(Order::Given(now)))?;
+        folder.set_order(Some(Order::Given(Moment::now())))?;
     }
     Alarm::clear(data_dir).map_err(|error| Fatal::io(data_dir, &error))?;
     Ok(holding)

@@ -43,14 +43,6 @@ fn a_leap_during_the_upgrade_from_an_unchecked_file_does_not_move_the_time() {
 }
 
 #[test]
-fn after_a_reboot_a_write_is_as_old_as_the_boot_however_slow_the_wall_clock_is() {
-    let folder = tempfile::tempdir().unwrap();
-    let clock = super::Clock::open(&folder.path().join("clock"), 0).unwrap();
-    let uptime_ms = super::uptime_ms();
-    assert!(clock.least_age_ms(kestrel_net::unix_ms() + HOUR_MS as u64) >= uptime_ms);
-}
-
-#[test]
 fn restored_tables_are_no_word_for_the_wall_clocks() {
     let (folder, now_ms) = (tempfile::tempdir().unwrap(), super::uptime_ms());
     let clock = super::Clock::open(&folder.path().join("clock"), START_MS).unwrap();

@@ -19,6 +19,8 @@ const STEPS: usize = 400;
 struct Member {
     ballot: LeaderId,
     log: Vec<LogId>,
+    /// The log of the folder that was last moved aside.
+    aside: Vec<LogId>,
     applied: usize,
     waived_term: Option<u64>,
     leads: bool,
@@ -52,19 +54,33 @@ impl Member {
 impl Group {
     fn new(seed: u64) -> Self {
         let (ballot, log) = (LeaderId { term: 0, node_id: 0 }, Vec::new());
-        let member =
-            Member { ballot, log, applied: 0, waived_term: None, leads: false, runs: true };
+        let member = Member {
+            ballot,
+            log,
+            aside: Vec::new(),
+            applied: 0,
+            waived_term: None,
+            leads: false,
+            runs: true,
+        };
         let (rng, members) = (StdRng::seed_from_u64(seed), vec![member; 3 + seed as usize % 2 * 2]);
         Self { seed, rng, members, chosen: None, reads_after_recoveries: 0 }
     }
 
     fn step(&mut self) {
         let [own, other] = [(); 2].map(|()| self.rng.random_range(0..self.members.len()));
+        // A disk that forgets what it has acknowledged is the business of the rule in `rejoin`.
+        let may_return = self.members[own].log.is_empty();
         let member = &mut self.members[own];
         match self.rng.random_range(0..100) {
             0..4 => member.runs = false,
             4..12 => member.runs = true,
             12..15 => member.restart(),
+            // Its mark keeps its ballot.
+            17..20 if !member.aside.is_empty() && may_return => {
+                (member.log, member.applied) = (std::mem::take(&mut member.aside), 0);
+                member.restart();
+            }
             _ if !member.runs => {}
             15 => self.force_from(own),
             16 => self.go_on(),
@@ -122,10 +138,14 @@ impl Group {
         LeaderId { term: super::term(super::unix_s(known) + 60, known), node_id: 0 }
     }
 
-    /// The others are held until the survivor has been elected.
+    /// It goes on only beside members that are empty, whose folders may be put back later.
     fn force_from(&mut self, own: usize) {
         self.members.iter_mut().for_each(Member::restart);
-        let index = self.members.iter().flat_map(Member::last).map(|it| it.index + 1).max();
+        for (_, other) in self.members.iter_mut().enumerate().filter(|(at, _)| *at != own) {
+            (other.aside, other.applied) = (std::mem::take(&mut other.log), 0);
+        }
+        let logs = self.members.iter().flat_map(|it| it.log.last().max(it.aside.last()));
+        let index = logs.map(|it| it.index + 1).max();
         let jump = LogId::new(self.forced_ballot(), index.unwrap_or(0));
         self.members[own].log.push(jump);
         (self.members[own].ballot, self.chosen) = (jump.leader_id, Some(jump));

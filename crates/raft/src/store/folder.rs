@@ -24,9 +24,7 @@ use kestrel_protocol::BlockHash;
 use serde::{Deserialize, Serialize};
 
 use super::disk::Disk;
-use crate::{
-    BackupId, Fatal, FolderState, Identity, Machine, Table, arrival::Arrival, order::Order,
-};
+use crate::{BackupId, Fatal, FolderState, Identity, Machine, Table, order::Order};
 
 /// The version of the layout, the Raft entries and the checkpoint record.
 pub const FORMAT: u32 = 3;
@@ -105,12 +103,9 @@ struct FolderHeader {
     tables: String,
     /// An operator has told this replica to bootstrap its group anew.
     forced: bool,
-    /// Absent for a restored backup, which has no other way to start and gives up nobody's data.
+    /// Absent for a restored backup, which has no other way to start.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     order: Option<Order>,
-    /// Absent until this release has started a replica on it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    arrival: Option<Arrival>,
     /// The voters with which `kestrel bootstrap` told this replica to start its group.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     founders: Vec<String>,
@@ -218,7 +213,6 @@ impl Folder {
             tables: name_of(disk),
             forced: matches!(state, FolderState::Restored(_)),
             order: None,
-            arrival: None,
             founders,
             state: Some(state),
             genesis,
@@ -325,14 +319,6 @@ impl Folder {
     pub fn set_order(&self, order: Option<Order>) -> Result<(), Fatal> {
         let is_forced = matches!(order, Some(Order::Given(_)));
         self.edit_header(|header| (header.forced, header.order) = (is_forced, order))
-    }
-
-    pub fn arrival(&self) -> Result<Option<Arrival>, Fatal> {
-        Ok(self.read_header()?.and_then(|header| header.arrival))
-    }
-
-    pub fn set_arrival(&self, arrival: Arrival) -> Result<(), Fatal> {
-        self.edit_header(|header| header.arrival = Some(arrival))
     }
 
     fn edit_header(&self, edit: impl FnOnce(&mut FolderHeader)) -> Result<(), Fatal> {

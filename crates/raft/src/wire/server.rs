@@ -24,7 +24,7 @@ use crate::{
     elect,
     evidence::{HistoryCheck, was_given_up},
     identity::Gate,
-    order::DiskState,
+    order::{Held, Hold, Release},
     read_index::{ReadBallot, ReadCommit, ReadIndex, own_commit},
     rejoin::{Presence, is_new_ballot},
     types::{Types, Vote},
@@ -98,6 +98,14 @@ pub fn serve<M: Machine>(replica: Replica<M>, node: &Node, copies: Copies) {
     });
     server.handle(|server, _, halt::Inspect| async move { halt::inspect(&server.replica).await });
     server.handle(|server, _, order| async move { halt::go_on(&server.replica, order).await });
+    server.handle(|server, _, Hold| async move {
+        let quorum = &server.replica.0.quorum;
+        match quorum.last_synced().max(quorum.last_applied()) {
+            None => Ok(Held::nothing(quorum.ballot().map_or(0, |ballot| ballot.term))),
+            Some(_) => Err(stopped("its data folder has not been moved aside")),
+        }
+    });
+    server.handle(|_, _, Release| async { Ok(()) });
     server.handle(|server, _, ReadClock| async move {
         Ok(server.replica.0.applier.clock.reading(server.replica.0.raft.is_leader()))
     });
@@ -226,12 +234,11 @@ impl<M: Machine> Server<M> {
         let (disk, kept_logs) = self.copies.fetcher.fetch(order.clone()).await?;
         let (at, disk) = blocking(move || (disk.checkpoint(&disk.snapshot()), disk)).await;
         let applier = &self.replica.0.applier;
-        let own_order = applier.folder.order().map_err(stopped)?;
         let write = applier.last_write().await.map_err(stopped)?;
         if was_given_up(order.vote.leader_id, self.replica.0.quorum.ballot()) {
             return self.current_vote().await;
         }
-        self.history.copy(&at, DiskState { write: write.map(|it| it.entry), order: own_order })?;
+        self.history.copy(&at, write.map(|it| it.entry))?;
         if at.applied.is_some_and(|last| last.leader_id > order.vote.leader_id) {
             return Err(stopped("the copy is from after the caller's time as leader"));
         }

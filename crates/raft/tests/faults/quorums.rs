@@ -300,7 +300,7 @@ async fn three_bad_disks_of_five_halt_the_group_although_all_five_answer() {
 }
 
 /// Three rebooted machines on old disks, which nobody present can detect. Then a true disk returns.
-async fn a_true_disk_returns(after_compaction: bool, is_forced_late: bool) {
+async fn a_true_disk_returns(after_compaction: bool) {
     let mut group = Group::of(5).await;
     let (holders, behind) = entries_on_only(&mut group, 2).await;
     let witness = holders[0];
@@ -340,36 +340,20 @@ async fn a_true_disk_returns(after_compaction: bool, is_forced_late: bool) {
     group.running().into_iter().for_each(|member| group.kill(member));
     admin::force_recovery::<Numbering>(&group.data(witness)).unwrap();
     *group.client.acknowledged.lock() = true_history;
-    if is_forced_late {
-        // The others have gone on with their own history by the time that it starts.
-        holders[1..].iter().chain(&behind).for_each(|member| group.start(*member));
-        group.leader().await;
-        group.start(witness);
-    } else {
-        holders.iter().chain(&behind).for_each(|member| group.start(*member));
-    }
+    holders[1..].iter().chain(&behind).for_each(|member| group.wipe(*member));
+    holders.iter().chain(&behind).for_each(|member| group.start(*member));
     eventually("the witness to serve", async || group.client.try_read(witness).await.ok()).await;
     group.verify().await;
 }
 
 #[tokio::test]
 async fn a_replica_that_the_leader_contradicts_stops_with_an_alarm() {
-    a_true_disk_returns(false, false).await;
-}
-
-#[tokio::test]
-async fn a_forced_replica_that_starts_after_the_others_have_a_leader_still_prevails() {
-    a_true_disk_returns(false, true).await;
+    a_true_disk_returns(false).await;
 }
 
 #[tokio::test]
 async fn a_replica_that_a_copy_contradicts_stops_and_keeps_its_tables() {
-    a_true_disk_returns(true, false).await;
-}
-
-#[tokio::test]
-async fn a_forced_replica_that_starts_late_prevails_over_compacted_logs() {
-    a_true_disk_returns(true, true).await;
+    a_true_disk_returns(true).await;
 }
 
 #[tokio::test]

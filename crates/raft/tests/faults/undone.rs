@@ -12,12 +12,12 @@ use kestrel_raft::{
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    group::{ATTEMPT, Group, copy_folder, eventually},
+    group::{ATTEMPT, Group, copy_folder, eventually, name},
     member::Numbering,
 };
 
-/// Longer than the others are held for a forced replica that is silent.
-const PAST_THE_HOLD: Duration = Duration::from_secs(12);
+/// Longer than any election takes.
+const NO_ELECTION_WITHIN: Duration = Duration::from_secs(12);
 
 /// Undoes entries that a paused member has applied, and has the leader that it knows lead again.
 /// That member can call the others, but they have a wrong address for it, so it never hears of this.
@@ -88,31 +88,44 @@ async fn the_history_that_was_given_up_elects_nobody_while_the_forced_member_is_
     let mut group = Group::of(3).await;
     group.client.put(10, 100).await;
     group.verify().await;
-    (0..3).for_each(|member| group.kill(member));
-    // An order within milliseconds of a write may lapse.
-    sleep(Duration::from_millis(300)).await;
-    admin::force_recovery::<Numbering>(&group.data(0)).unwrap();
-    let said_before = [1, 2].map(|member| (member, group.output(member).len()));
-    for member in 1..3 {
+    let (forced, others) = group.roles().await;
+    let aside = |group: &Group, member: usize| group.file(&format!("aside-{member}"));
+    // The others' folders are put back after the forced start, and before its election.
+    for &member in &others {
+        group.kill(member);
+        std::fs::rename(group.data(member), aside(&group, member)).unwrap();
+        group
+            .inject(member, Fault::DropReplies { calls: ["/raft/Vote".into()].into(), share: 1.0 });
+    }
+    group.kill(forced);
+    admin::force_recovery::<Numbering>(&group.data(forced)).unwrap();
+    (0..3).for_each(|member| group.start(member));
+    eventually("the forced start", async || group.output(forced).find("the group anew")).await;
+    let said_before = Vec::from_iter(others.iter().map(|it| (*it, group.output(*it).len())));
+    for &member in &others {
+        group.kill(member);
+        group.wipe(member);
+        std::fs::rename(aside(&group, member), group.data(member)).unwrap();
+        group.heal(member);
         group.inject(member, Fault::StuckSync { only: Syncs::of(".partial") });
     }
-    (0..3).for_each(|member| group.start(member));
+    group.inject(others[0], Fault::cut([name(others[1])]));
+    others.iter().for_each(|member| group.start(*member));
     for (member, from) in said_before {
         eventually("a copy", async || group.output(member)[from..].find("copying tables")).await;
     }
-    // Their restart ends every hold, so only their disks can tell them to wait.
     (0..3).for_each(|member| group.kill(member));
-    for member in 1..3 {
+    for member in others {
         group.heal(member);
         group.start(member);
     }
-    let end = Instant::now() + PAST_THE_HOLD;
+    let end = Instant::now() + NO_ELECTION_WITHIN;
     while Instant::now() < end {
         let put = group.client.try_put(1, ATTEMPT).await;
         assert!(put.is_err(), "the history that was given up has elected a leader");
         sleep(Duration::from_millis(100)).await;
     }
-    group.start(0);
+    group.start(forced);
     group.client.put(10, 100).await;
     group.verify().await;
 }
@@ -132,6 +145,7 @@ async fn a_disk_of_a_restore_that_was_undone_stops_no_other_member() {
         }
     }
     admin::force_recovery::<Numbering>(&group.data(0)).unwrap();
+    (1..3).for_each(|member| group.wipe(member));
     (0..3).for_each(|member| group.start(member));
     group.client.put(10, 100).await;
     group.verify().await;

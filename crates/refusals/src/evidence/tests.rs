@@ -225,23 +225,33 @@ fn with_its_head_known_a_history_gives_all_its_final_blocks_and_no_rival_or_else
     }
 }
 
+fn commit(generation: u64, number: u64) -> Commit {
+    let (end, hash, history) = (Position(number), hash(0, number), history(generation));
+    Commit { end, number, hash, history, time_ms: 1 }
+}
+
 #[test]
-fn only_a_block_that_has_surely_committed_is_spared_its_deadline() {
+fn only_harrowgates_own_word_spares_a_block_its_deadline() {
     let mut found = evidence(first_branch(1..=9));
-    let end = |found: &Evidence| found.last_committed(&RestoredTo(2)).map_or(2, |it| it.1.end.0);
-    // A verifier has confirmed one, and a history that an earlier review dealt with had another.
-    found.add_head(history(0), 9, hash(0, 9), 0);
-    found.add_head(history(9), 8, hash(0, 8), 1);
-    assert_eq!(end(&found), 2);
-    found.add_archived_head(history(0), 5, hash(0, 5), 1);
-    assert_eq!(end(&found), 4);
-    found.add_head(history(0), 6, hash(0, 6), 1);
-    assert_eq!(end(&found), 6);
+    let end = |found: &Evidence| found.last_committed(&RestoredTo(2)).map(|it| it.end.0);
+    found.add_head(history(0), 9, hash(0, 9), 1);
     found.add_stored(entry(0, 7, &[]).sealed.block, Vec::new());
-    assert_eq!(end(&found), 7);
+    // Harrowgate may have gone on to reject this one.
+    found.add_archived_head(history(0), 5, hash(0, 5), 1);
+    // The chain has one, and a history that an earlier review dealt with had another.
+    found.add_commit(commit(0, 2));
+    found.add_commit(commit(9, 8));
+    assert_eq!(end(&found), None);
+    found.add_commit(commit(0, 6));
+    found.add_commit(commit(0, 4));
+    assert_eq!(end(&found), Some(6));
+    let mut longer = entry(0, 6, &[]);
+    longer.sealed.block.end = Position(99);
+    found.add_entry(longer);
+    assert_eq!(end(&found), Some(6));
     // Only an entry says what a block has postponed.
-    found.add_stored(entry(0, 10, &[]).sealed.block, Vec::new());
-    assert_eq!(end(&found), 7);
+    found.add_commit(commit(0, 10));
+    assert_eq!(end(&found), Some(6));
 }
 
 #[test]
@@ -250,7 +260,38 @@ fn what_a_block_has_postponed_is_kept_apart_from_what_it_has_refused() {
     entry.refused.insert(1, crate::THEN_POSTPONED);
     let mut found = evidence([entry]);
     found.add_head(history(0), 3, hash(0, 3), 1);
-    let (_, last) = found.last_committed(&RestoredTo(2)).unwrap();
+    let (_, last) = found.undone(&RestoredTo(2)).blocks[0];
     assert_eq!(last.postponed, [TxHash::repeat_byte(2)].into());
     assert_eq!(refused(&found, 2), [1].into());
+}
+
+#[test]
+fn an_expiry_is_no_block_and_counts_only_if_the_log_may_have_lost_it_past_the_head() {
+    let expired = |(log_forced_s, end)| {
+        let expiry = Expiry { log_forced_s, end: Position(end), history: history(0), head: (4, 4) };
+        Entry { sealed: expiry.into(), refused: vec![TxHash::repeat_byte(end as u8)] }
+    };
+    let found = evidence([(1, 90), (2, 10), (2, 11), (2, 12), (3, 5), (4, 20)].map(expired));
+    assert_eq!(undone(&found, 3), (vec![], vec![]));
+    assert_eq!(lost_expiries(&found, 0, Some(4)), [5, 12, 11]);
+    assert!(lost_expiries(&found, 0, None).is_empty());
+}
+
+/// The head is block 10, which ends at position 10 of the log's history 2.
+fn lost_expiries(found: &Evidence, own: u64, present: Option<u64>) -> Vec<u8> {
+    let lost = found.lost_expiries((&RestoredTo(10), history(own)), 2, present);
+    lost.iter().flat_map(|(_, it)| &it.expired).map(|hash| hash[0]).collect()
+}
+
+#[test]
+fn an_expiry_of_a_lost_history_counts_although_the_log_has_its_record() {
+    let expired = |(of, head, end)| {
+        let (history, head) = (history(of), (head, head));
+        let expiry = Expiry { log_forced_s: 2, end: Position(end), history, head };
+        Entry { sealed: expiry.into(), refused: vec![TxHash::repeat_byte(end as u8)] }
+    };
+    let found =
+        evidence([(0, 9, 8), (0, 10, 9), (0, 9, 11), (8, 10, 12), (9, 12, 13)].map(expired));
+    assert_eq!(lost_expiries(&found, 8, Some(2)), [11, 9]);
+    assert_eq!(lost_expiries(&found, 8, None), [11, 9]);
 }

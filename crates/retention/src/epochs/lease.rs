@@ -71,6 +71,19 @@ impl From<Timeline> for Holder {
     }
 }
 
+/// Whether a store with these names may be the wrong place, so that only the operator may write there.
+///
+/// An address can come to lead elsewhere between a listing and the write that rests on it. So what such
+/// a write leaves, such as a list of voters or a lone grant, does not show that a store is the chain's.
+pub(super) fn is_blank(side: Side, names: &BTreeSet<String>) -> bool {
+    let books = [Role::Log, Role::Ledger].map(|role| book::Book::of(role, names));
+    let has_begun = match side {
+        Side::First => names.iter().any(|it| super::store::is_an_epochs(it)),
+        Side::Second => books.iter().any(book::Book::has_any_claim),
+    };
+    !has_begun && !books.iter().any(book::Book::has_settled)
+}
+
 /// The longest lease that each group's last holder can have, by a listing of the epochs.
 pub(super) fn last_lengths(names: &BTreeSet<String>) -> BTreeMap<Role, Duration> {
     let length = |role| Some((role, book::Book::of(role, names).last_lease()?.1));

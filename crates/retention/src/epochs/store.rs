@@ -101,6 +101,11 @@ fn decode(name: &str, bytes: &[u8]) -> Result<Object<Epoch>, Error> {
     }
 }
 
+/// Whether `name` is an epoch's record or its mark.
+pub(super) fn is_an_epochs(name: &str) -> bool {
+    name.strip_suffix(MARK).unwrap_or(name).parse::<u64>().is_ok()
+}
+
 /// Reads every epoch. An archive that is away is an error, and never an empty list.
 pub async fn read(store: &impl Store) -> Result<Epochs, Error> {
     read_listed(store, &store.names().await?).await
@@ -124,6 +129,10 @@ pub(super) async fn read_listed(
     };
     let mut objects = stream::iter(wanted).map(get).buffered(READS_AT_ONCE);
     while let Some((number, bytes, name)) = objects.next().await {
+        // The listing may be another place's. To call this damage would have a leader mend it here.
+        if bytes == Ok(None) && !store.names().await?.contains(&name) {
+            return Err(Error::Unavailable(format!("epochs/{name} vanished while it was read")));
+        }
         match bytes.and_then(|bytes| decode(&name, &bytes.unwrap_or_default())) {
             Ok(Object { mark, epoch, .. }) => {
                 epochs.marks.extend(mark.map(|mark| (number, mark)));

@@ -10,6 +10,7 @@ use kestrel_archive::Error;
 
 use super::{
     ClaimError, Epoch, Epochs, Extents, Jump, Past, Timeline,
+    lease::{Side, is_blank},
     register::UNRECORDED,
     store::{self, Store},
 };
@@ -104,7 +105,7 @@ impl Tenure {
         let names = store.names().await?;
         // This may be the wrong place. Epochs that a leader put there would earn it a lease, and hide
         // from it that it has been replaced.
-        if names.is_empty() {
+        if is_blank(Side::First, &names) {
             return Err(Error::Unavailable("it has no record of this chain's epochs".into()));
         }
         if names == self.names && self.looks_left > 0 {

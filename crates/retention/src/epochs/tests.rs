@@ -1,5 +1,7 @@
 //! Cases that the seeded search cannot reach, since they need two sets of an operator's files.
 
+mod remounting;
+
 use std::collections::BTreeSet;
 
 use kestrel_archive::{Archive, testing::Memory};

@@ -12,6 +12,7 @@ use std::{
 
 use alloy_primitives::{U128, keccak256, map::HashMap};
 use alloy_rpc_types_eth::Filter;
+use kestrel_access::Query;
 use kestrel_admission::{Client, Permit};
 use kestrel_net::Net;
 use kestrel_node::{Node, data_dir::DataIdentity};
@@ -281,6 +282,18 @@ impl Filters {
         let removed = self.installed.lock().remove(&id);
         let removed = removed.inspect(|it| self.note_end(id, &it.filter.cursor.lock()));
         removed.map(Installed::discard).is_some()
+    }
+
+    /// What the filter that a call names gives, without counting as a poll of it.
+    pub(super) fn query(&self, params: &Params) -> Result<Query> {
+        let id = filter_id(params)?;
+        let filter = self.installed.lock().get(&id).map(|it| it.filter.clone());
+        let filter = filter.ok_or_else(|| self.missing(id))?;
+        Ok(match (&filter.terms.logs, &filter.arrivals) {
+            (Some(logs), _) => Query::of_logs(logs),
+            (None, Some(_)) => Query::Everything,
+            (None, None) => Query::Nothing,
+        })
     }
 
     fn get(&self, params: &Params) -> Result<Arc<Polled>> {

@@ -10,6 +10,7 @@ use kestrel_rpc_types::{
     status::{Report, StatusReply},
 };
 use kestrel_view::{
+    health::stall_after,
     load::Load,
     read::{
         blocks::Blocks,
@@ -84,7 +85,7 @@ fn known_block_status(
     })
 }
 
-fn pipeline(api: &Api) -> Value {
+pub fn pipeline(api: &Api) -> Value {
     let Shared { blocks, txs, load, .. } = &**api;
     let view = blocks.view();
     let (reading, blocks_discarded, proofs_ordered) = {
@@ -92,12 +93,19 @@ fn pipeline(api: &Api) -> Value {
         (health.reading, health.blocks_discarded, health.proofs_ordered)
     };
     let head = view.head();
+    let finalized_ms = head.times.lock().finalized_ms;
+    // A timestamp is rounded up, so with short blocks it can lie up to a second after the commit.
+    let began_ms = head.block.header.timestamp.saturating_sub(1) * 1_000;
+    let age_ms = api.sync.progress.unix_ms().saturating_sub(began_ms);
+    let is_old =
+        head.id().number > 0 && u128::from(age_ms) > stall_after(&blocks.params()).as_millis();
+    let is_starting = api.sync.readiness.get().is_none_or(|health| !health.is_ready());
     json!({
         "head": {
             "number": U64::from(head.id().number),
             "hash": head.id().hash,
             "timestamp": U64::from(head.block.header.timestamp * 1_000),
-            "finalizedAt": head.times.lock().finalized_ms.map(U64::from),
+            "finalizedAt": finalized_ms.map(U64::from),
         },
         "blocks": view.in_flight.iter().map(|live| in_flight(live)).collect::<Vec<_>>(),
         "draftTransactions": U64::from(reading.pending_txs),
@@ -108,6 +116,7 @@ fn pipeline(api: &Api) -> Value {
         "logReachable": reading.log_reachable,
         "busy": load.is_busy(Instant::now()),
         "stalled": reading.is_stalled(&blocks.params()),
+        "checking": finalized_ms.is_none() && (is_old || is_starting),
         "waitingFor": reading.waiting_for(),
         "deadlines": view.deadlines.and_then(|(it, _)| deadlines(it)),
     })
@@ -128,8 +137,8 @@ fn in_flight(live: &LiveBlock) -> Value {
         "hash": block.header.hash(),
         "stage": *live.proving.lock(),
         "transactions": U64::from(block.txs.len()),
-        "legs": U64::from(block.legs.iter().map(|tx| tx.legs.len()).sum::<usize>()),
-        "refusals": U64::from(live.first_refusals().count()),
+        "legs": U64::from(live.leg_count()),
+        "refusals": U64::from(live.first_refusal_count()),
         "proposedAt": times.proposed_ms.map(U64::from),
         "provedAt": times.proved_ms.map(U64::from),
     })

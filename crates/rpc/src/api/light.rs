@@ -5,6 +5,8 @@
 //! work that it is done on the request's own thread. Whatever is out of the ordinary is left to the
 //! general way, which can wait for deferred transactions, and share out heavy work.
 
+mod threads;
+
 use std::{sync::Arc, time::Duration};
 
 use alloy_primitives::Address;
@@ -25,8 +27,8 @@ use kestrel_view::{
         pending::{Pending, PendingAccount},
     },
 };
-use tokio::sync::{Semaphore, SemaphorePermit};
 
+use self::threads::Threads;
 use super::Api;
 
 /// The driver reads each batch's accounts between two turns.
@@ -36,8 +38,6 @@ const ROUND_GAP: Duration = Duration::from_millis(10);
 const EXTRA_ROUNDS: usize = 64;
 /// A forecast that takes longer is left to the general way.
 const FORECAST_TIME: Duration = Duration::from_millis(300);
-/// A round's callers all wake together, so the first try may well fail.
-const TRIES_FOR_A_THREAD: usize = 32;
 
 /// A sender's account and the whole state, after all that any node had accepted. `None` if the head
 /// could not be checked.
@@ -59,8 +59,7 @@ enum Missed {
 
 pub struct Rounds {
     batcher: Batcher<Address, Fresh>,
-    /// The request threads that may estimate at once, so that a flood leaves the others free.
-    threads: Semaphore,
+    threads: Threads,
 }
 
 #[derive(Clone)]
@@ -95,18 +94,7 @@ impl Rounds {
                 }
             },
         );
-        Self { batcher, threads: Semaphore::new(quarter_of_cores()) }
-    }
-
-    /// It never waits in line, where a permit would lie idle until its task was run.
-    async fn thread(&self) -> Option<SemaphorePermit<'_>> {
-        for _ in 0..TRIES_FOR_A_THREAD {
-            match self.threads.try_acquire() {
-                Ok(permit) => return Some(permit),
-                Err(_) => tokio::task::yield_now().await,
-            }
-        }
-        None
+        Self { batcher, threads: Threads::new(quarter_of_cores()) }
     }
 }
 
@@ -164,11 +152,11 @@ impl Api {
         {
             return Ok(None);
         }
-        let Some(_thread) = self.rounds.thread().await else { return Ok(None) };
-        let estimate = match is_partial {
+        let estimate = || match is_partial {
             false => estimate_on(&states.pending, request),
             true => states.estimate_on_forecast(request).inspect(|_| self.request.mark_stale()),
         };
+        let estimate = self.rounds.threads.run(estimate).await.flatten();
         Ok(estimate.map(|estimate| (account.nonce, estimate)))
     }
 }

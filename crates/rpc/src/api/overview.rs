@@ -12,7 +12,8 @@ pub fn register(methods: &mut Methods, net: &Net) {
     let roll_call = RollCall::new(net.clone());
     let name = net.name().to_owned();
     methods.add_unchecked("kestrel_getOverview", move |api, _| {
-        let (timeline, name, health) = (timeline.clone(), name.clone(), roll_call.latest());
+        let (timeline, name, round) = (timeline.clone(), name.clone(), roll_call.latest());
+        let stage = api.load.pipeline.lock().reading.waiting_for();
         let sync = api.sync.clone();
         let read = move |blocks: &Blocks| {
             Ok(json!({
@@ -20,7 +21,8 @@ pub fn register(methods: &mut Methods, net: &Net) {
                 "chainId": blocks.chain_id,
                 "floorMs": blocks.params().floor_ms(),
                 "timeline": timeline.lock().render(blocks, &sync.progress),
-                "health": health,
+                "health": round.as_ref().map(|round| &round.shown),
+                "waitingFor": round.as_ref().map(|round| round.cause.waiting_for(stage.into())),
                 "isBehind": syncing::lacks_blocks(blocks, &sync),
                 "peersHearHarrowgate": sync.peers_hear_harrowgate(),
             }))

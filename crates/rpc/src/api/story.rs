@@ -90,6 +90,11 @@ async fn withdrawal_status(api: Arc<Api>, params: Params) -> Result<Option<Value
     }))
 }
 
+/// The answer about an ID that has not settled, at a node whose head may be old.
+pub fn unchecked() -> Error {
+    Error::Unavailable("cannot tell: this node cannot check Harrowgate's head; ask another".into())
+}
+
 impl Api {
     async fn story_of_transaction(&self, hash: TxHash) -> Result<Option<Story>> {
         let Some(report) = self.statuses.status(&self.request, hash).await? else {
@@ -116,11 +121,24 @@ impl Api {
         if is_current || story.as_ref().is_some_and(stands) {
             return Ok(story);
         }
-        let why = "cannot tell: this node cannot check Harrowgate's head; ask another";
-        Err(Error::Unavailable(why.into()))
+        Err(unchecked())
     }
 
+    /// A transaction may expire just after it was chosen, while a later one can still settle the ID.
     async fn story_of_leg(&self, id: LegId) -> Result<Option<Story>> {
+        let Some(story) = self.find_story_of_leg(id).await? else { return Ok(None) };
+        if story.report.status != Status::Expired {
+            return Ok(Some(story));
+        }
+        match self.find_story_of_leg(id).await? {
+            Some(next) if next.hash != story.hash && next.report.status == Status::Expired => {
+                Err(Error::Unavailable("its transactions are just expiring; ask again".into()))
+            }
+            next => Ok(next),
+        }
+    }
+
+    async fn find_story_of_leg(&self, id: LegId) -> Result<Option<Story>> {
         // This needs neither the log nor the archive, and whatever it misses is looked for below.
         let txs = self.txs.clone();
         if let Ok(Some(hash)) =

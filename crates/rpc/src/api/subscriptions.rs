@@ -7,10 +7,13 @@
 //! It starts as a read does, after the check of the head. A late block is still true, so it then goes
 //! on until the node has been behind for some time, but never while a block may be undone.
 
+mod listings;
 mod log_pieces;
 mod outcomes;
 mod patience;
+mod senders;
 mod statuses;
+mod transfers;
 
 use std::{
     future::{pending, poll_fn},
@@ -27,7 +30,7 @@ use kestrel_history::Summary;
 use kestrel_rpc_types::{
     error::{Error, Result, left_behind},
     limits::{LOG_RANGE_BLOCKS, OUTCOMES_REPLAY_BLOCKS},
-    methods::STATUS_SUBSCRIPTION,
+    methods::{STATUS_SUBSCRIPTION, TRANSFERS_SUBSCRIPTION},
 };
 use kestrel_view::{
     follow::driver::TICK,
@@ -40,8 +43,9 @@ use kestrel_view::{
 };
 use serde::Deserialize;
 
-pub use self::statuses::OLD_STATUSES;
-use super::{Api, Args, Json, Need, Params, Shared, json, logs, render};
+use self::senders::Senders;
+pub use self::{listings::Listings, statuses::OLD_STATUSES};
+use super::{Api, Args, Json, Need, Params, Shared, json, logs, render, wallets::Transfers};
 
 /// A subscription to logs may have no message for days, so it names every so many blocks that it has
 /// finished. Another node can then go on from there.
@@ -51,9 +55,10 @@ pub type NotePassed = Box<dyn Fn(u64) + Send + Sync>;
 enum Subscription {
     Heads { from: u64 },
     Logs { numbers: RangeInclusive<u64>, filter: Arc<Filter> },
-    Outcomes { from: u64, is_early: bool },
+    Outcomes { from: u64, options: outcomes::Options },
     Arrivals(Watch),
     Statuses(Watch),
+    Transfers(Transfers),
 }
 
 fn open_eth(api: &Api, args: &mut Args, resume_at: Option<u64>) -> Result<Subscription> {
@@ -84,6 +89,7 @@ fn open_kestrel(api: &Api, args: &mut Args, resume_at: Option<u64>) -> Result<Su
     struct Start {
         from: Option<U64>,
         early: Option<bool>,
+        senders: Option<Vec<senders::Term>>,
     }
     let next = blocks.head_number() + 1;
     match args.required::<String>("kind")?.as_str() {
@@ -95,7 +101,9 @@ fn open_kestrel(api: &Api, args: &mut Args, resume_at: Option<u64>) -> Result<Su
             let start: Start = args.optional("options")?.unwrap_or_default();
             let from = resume_at.or(start.from.map(|from| from.to())).unwrap_or(next);
             check_replay("from", next.saturating_sub(from), OUTCOMES_REPLAY_BLOCKS)?;
-            Ok(Subscription::Outcomes { from, is_early: start.early.unwrap_or(false) })
+            let senders = start.senders.map(Senders::new).transpose()?.map(Arc::new);
+            let options = outcomes::Options { is_early: start.early.unwrap_or(false), senders };
+            Ok(Subscription::Outcomes { from, options })
         }
         "logs" => {
             let (numbers, filter) = log_filter(args, next - 1)?;
@@ -103,7 +111,8 @@ fn open_kestrel(api: &Api, args: &mut Args, resume_at: Option<u64>) -> Result<Su
             check_replay("fromBlock", next.saturating_sub(*numbers.start()), LOG_RANGE_BLOCKS)?;
             Ok(Subscription::Logs { numbers, filter })
         }
-        _ => Err(Error::param("kind", "use transactionStatus, outcomes or logs")),
+        TRANSFERS_SUBSCRIPTION => transfers::open(args, next).map(Subscription::Transfers),
+        _ => Err(Error::param("kind", "use transactionStatus, outcomes, logs or transfers")),
     }
 }
 
@@ -136,10 +145,17 @@ pub(super) async fn start(
         Subscription::Heads { from } | Subscription::Outcomes { from, .. } => Some(*from),
         Subscription::Logs { numbers, .. } => Some(*numbers.start()),
         Subscription::Arrivals(_) | Subscription::Statuses(_) => None,
+        // Its own cursor says where to go on.
+        Subscription::Transfers(query) => {
+            Box::pin(transfers::check(&api, query)).await.map(|()| None)?
+        }
     };
     let room = api.room_to_watch(match &subscription {
         Subscription::Logs { filter, .. } => logs::terms(filter).sum(),
         Subscription::Statuses(watch) => watch.interest().terms(),
+        Subscription::Outcomes { options, .. } => {
+            options.senders.as_deref().map_or(0, Senders::terms)
+        }
         _ => 0,
     })?;
     let api = api.shared.serving(api.request.for_subscription());
@@ -176,7 +192,7 @@ fn too_slow() -> Error {
 }
 
 async fn push(
-    api: &Api,
+    api: &Arc<Api>,
     subscription: Subscription,
     sink: &Sink,
     note_passed: NotePassed,
@@ -201,20 +217,18 @@ async fn push(
             // Ethereum's clients know no end of a subscription but that of its socket.
             pending().await
         }
-        Subscription::Outcomes { from, is_early } => {
-            for number in from..u64::MAX {
-                outcomes::push_block(api, number, is_early, sink).await?;
-            }
-            Ok(())
+        Subscription::Outcomes { from, options } => {
+            Box::pin(outcomes::push(api, from, &options, sink)).await
         }
         Subscription::Arrivals(mut watch) => loop {
-            for change in
-                watch.next().await.ok_or_else(too_slow)?.iter().filter(|it| it.is_arrival())
-            {
+            let changes = watch.next().await.ok_or_else(too_slow)?;
+            api.await_rights_for_news().await?;
+            for change in changes.iter().filter(|it| it.is_arrival()) {
                 sink.send(json(&change.hash)?).await;
             }
         },
         Subscription::Statuses(watch) => statuses::push(api, watch, sink).await,
+        Subscription::Transfers(query) => Box::pin(transfers::push(api, query, sink)).await,
     }
 }
 

@@ -1,34 +1,47 @@
 //! A wallet's transactions and transfers, by pages, from [the index](kestrel_past::WalletIndex).
 
-use std::sync::Arc;
-
-use alloy_primitives::{Address, U64, U256};
-use kestrel_past::{Ending, Listing, Page, Paid, PastError, Sent, WalletIndex};
-use kestrel_protocol::{Reason, TxHash};
+use alloy_primitives::{Address, B256, U64, U256};
+use kestrel_access::{BankState, Rights, Sight};
+use kestrel_past::{Ending, Listing, Page, Paid, PastError, Purpose, Sent, WalletIndex};
+use kestrel_protocol::{Reason, TxHash, gateway};
 use kestrel_rpc_types::{
     error::{Error, Result},
     limits::{LISTED_ENTRIES, MOST_LISTED_ENTRIES},
     status::{Stage, TxResult},
 };
-use kestrel_view::read::{blocks::Blocks, past::Recorded};
-use serde::Serialize;
+use kestrel_view::read::{blocks::Blocks, view::View};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Map, Value, json};
 
-use super::{Api, Args, Json, Methods, Need, Params};
+use super::{Api, Args, Methods, Need, Params};
 
 pub fn register(methods: &mut Methods) {
     methods.add(
         "kestrel_getTransactionsBySender",
         |_| Need::Newest,
-        |api, params| {
-            list::<_, Transaction>(api, params, ["sender", "transactions"], WalletIndex::sent)
+        async |api, params: Params| {
+            let mut query = Query(Args::new(&params).required("query")?);
+            let sender =
+                query.take("sender")?.ok_or_else(|| Error::param("sender", "it is required"))?;
+            let (listing, head) = (query.finish(sender, None)?, api.blocks.head_number());
+            await_index(&api, head).await?;
+            api.work(move |blocks: &Blocks| {
+                let page =
+                    read(blocks, head, |index, view| index.sent(&listing, view.head_number()))?;
+                Ok(render::<_, Transaction>("transactions", page))
+            })
+            .await
         },
     );
     methods.add(
         "kestrel_getTransfers",
         |_| Need::Newest,
-        |api, params| {
-            list::<_, Transfer>(api, params, ["address", "transfers"], WalletIndex::transfers)
+        async |api, params: Params| {
+            let (query, head) =
+                (Transfers::parse(&mut Args::new(&params))?, api.blocks.head_number());
+            await_index(&api, head).await?;
+            let reader = api.clone();
+            api.work(move |_: &Blocks| query.page(&reader, head).map(render_transfers)).await
         },
     );
 }
@@ -44,19 +57,20 @@ struct Transaction {
     #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<Reason>,
     block_number: U64,
+    block_timestamp: U64,
     fee: U256,
 }
 
 impl From<Sent> for Transaction {
-    fn from(Sent { hash, number, nonce, ending }: Sent) -> Self {
+    fn from(Sent { hash, number, timestamp, nonce, ending }: Sent) -> Self {
         let (status, result, reason, fee) = match ending {
             Ending::Included { success, fee } => {
                 (Stage::Finalized, Some(TxResult::new(success)), None, fee)
             }
             Ending::Refused(reason) => (Stage::Refused, None, Some(reason), U256::ZERO),
         };
-        let (nonce, block_number) = (U64::from(nonce), U64::from(number));
-        Self { hash, nonce, status, result, reason, block_number, fee }
+        let [nonce, block_number, block_timestamp] = [nonce, number, timestamp].map(U64::from);
+        Self { hash, nonce, status, result, reason, block_number, block_timestamp, fee }
     }
 }
 
@@ -65,74 +79,176 @@ impl From<Sent> for Transaction {
 struct Transfer {
     transaction_hash: TxHash,
     block_number: U64,
+    block_timestamp: U64,
     from: Address,
     to: Address,
     amount: U256,
     #[serde(skip_serializing_if = "Option::is_none")]
     token: Option<Address>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reference: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    withdrawal_id: Option<B256>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    deposit_id: Option<B256>,
 }
 
 impl From<Paid> for Transfer {
-    fn from(Paid { hash, number, from, to, amount, token }: Paid) -> Self {
-        Self { transaction_hash: hash, block_number: U64::from(number), from, to, amount, token }
+    fn from(Paid { hash, number, timestamp, from, to, amount, token, purpose }: Paid) -> Self {
+        let Purpose { leg, reference } = purpose;
+        Self {
+            transaction_hash: hash,
+            block_number: U64::from(number),
+            block_timestamp: U64::from(timestamp),
+            from,
+            to,
+            amount,
+            token,
+            reference,
+            withdrawal_id: leg.filter(|_| to == gateway::ADDRESS),
+            deposit_id: leg.filter(|_| to != gateway::ADDRESS),
+        }
     }
 }
 
-async fn list<Row: 'static, Entry: From<Row> + Serialize>(
-    api: Arc<Api>,
-    params: Params,
-    [wallet_field, list_field]: [&'static str; 2],
-    read: fn(&WalletIndex, &Listing) -> Result<Page<Row>, PastError>,
-) -> Result<Json> {
-    let listing = parse(Args::new(&params).required("query")?, wallet_field)?;
-    let head = api.blocks.head_number();
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Direction {
+    In,
+    Out,
+}
+
+/// A query of `kestrel_getTransfers`, or of the subscription.
+#[derive(Clone)]
+pub(super) struct Transfers {
+    pub listing: Listing,
+    is_of_bank: bool,
+    direction: Option<Direction>,
+}
+
+impl Transfers {
+    pub fn parse(args: &mut Args) -> Result<Self> {
+        let mut query = Query(args.required("query")?);
+        let (wallet, is_of_bank) = match (query.take("address")?, query.take("bank")?) {
+            (Some(address), None) => (address, false),
+            (None, Some(bank)) => (bank, true),
+            _ => return Err(Error::param("address", "give either it or a bank")),
+        };
+        let direction = query.take("direction")?;
+        let from_block = query.take::<U64>("fromBlock")?.map(|it| it.to());
+        Ok(Self { listing: query.finish(wallet, from_block)?, is_of_bank, direction })
+    }
+
+    /// It takes into account at least the blocks up to `needed`.
+    pub fn page(&self, api: &Api, needed: u64) -> Result<Page<Paid>> {
+        let Self { ref listing, is_of_bank, direction } = *self;
+        let shows = move |paid: &Paid, is_own: &dyn Fn(Address) -> bool| match direction {
+            None => is_own(paid.from) || is_own(paid.to),
+            Some(Direction::In) => paid.from != paid.to && is_own(paid.to),
+            Some(Direction::Out) => paid.from != paid.to && is_own(paid.from),
+        };
+        if !is_of_bank {
+            let shows = |paid: &Paid| shows(paid, &|it| it == listing.wallet);
+            return read(&api.blocks, needed, |index, view| {
+                index.transfers(listing, view.head_number(), shows)
+            });
+        }
+        if !api.is_private {
+            return Err(Error::param("bank", "only on a private chain do banks register wallets"));
+        }
+        let mut allowed = Ok(());
+        let page = read(&api.blocks, needed, |index, view| {
+            // A wallet that the bank has released takes its past with it.
+            let state = &*view.head().block;
+            let rights = Rights { state, recovery: api.sync.data.ledger_forced_s() };
+            allowed = check_bank(rights, listing.wallet, api.request.viewer);
+            let is_own = |it| rights.bank_of(it).is_some_and(|(bank, _)| bank == listing.wallet);
+            let shows = |paid: &Paid| shows(paid, &is_own);
+            allowed.as_ref().or(Err(PastError::Lacking))?;
+            index.transfers_of_bank(listing, view.head_number(), shows)
+        });
+        allowed.and(page)
+    }
+}
+
+/// The table of methods has only checked that the caller sees the address, as a wallet's bank does too.
+fn check_bank(rights: Rights, bank: Address, viewer: Option<Address>) -> Result<()> {
+    let may_ask = viewer == Some(bank) || Sight::new(rights, viewer).is_auditor();
+    let is_allowed = may_ask && rights.bank_state(bank) == Some(BankState::Active);
+    let why =
+        "only a bank whose right is in force has a feed, and only it or an auditor may read that";
+    is_allowed.then_some(()).ok_or(Error::Forbidden(why))
+}
+
+/// Waits a little for the index to have block `needed`.
+pub(super) async fn await_index(api: &Api, needed: u64) -> Result<()> {
     if !api.blocks.past.now().keeps_wallets {
         let problem = "this node is not set to keep wallet_index; ask a node that is";
         return Err(Error::Unavailable(problem.into()));
     }
-    api.blocks.past.await_wallets(head).await;
-    api.work(move |blocks: &Blocks| {
-        let Recorded { wallets, .. } = blocks.past.now();
-        let behind = |next| {
-            Error::Unavailable(format!(
-                "cannot tell: this node's index of wallets has yet to get block {next} of {head}"
-            ))
-        };
-        let wallets = wallets.ok_or_else(|| behind(1))?;
-        let next = wallets.first_lacking()?;
-        if next <= head {
-            return Err(behind(next));
-        }
-        let Page { entries, cursor, last_block } = read(&wallets, &listing)?;
-        let (view, (number, hash)) = (blocks.view(), last_block.unzip());
-        if number.and_then(|it| view.finalized(it)).map(|live| live.id().hash) != hash {
-            return Err(behind(head));
-        }
-        let entries = Vec::from_iter(entries.into_iter().map(Entry::from));
-        let (cursor, through) = (cursor.map(|it| it.to_string()), U64::from(number.unwrap_or(0)));
-        Ok(json!({ list_field: entries, "cursor": cursor, "throughBlock": through }))
-    })
-    .await
+    api.blocks.past.await_wallets(needed).await;
+    Ok(())
 }
 
-fn parse(mut query: Map<String, Value>, wallet_field: &'static str) -> Result<Listing> {
-    fn take<T: serde::de::DeserializeOwned>(
-        query: &mut Map<String, Value>,
-        field: &'static str,
-    ) -> Result<Option<T>> {
-        let value = query.remove(field).unwrap_or_default();
+fn read<T>(
+    blocks: &Blocks,
+    needed: u64,
+    read: impl FnOnce(&WalletIndex, &View) -> Result<Page<T>, PastError>,
+) -> Result<Page<T>> {
+    let behind = |next| {
+        Error::Unavailable(format!(
+            "cannot tell: this node's index of wallets has yet to get block {next} of {needed}"
+        ))
+    };
+    let index = blocks.past.now().wallets.ok_or_else(|| behind(1))?;
+    let (next, view) = (index.first_lacking()?, blocks.view());
+    if next <= needed {
+        return Err(behind(next));
+    }
+    let page = read(&index, &view)?;
+    let (number, hash) = page.last_block;
+    let is_own = number == 0 || view.finalized(number).is_some_and(|live| live.id().hash == hash);
+    is_own.then_some(page).ok_or_else(|| behind(needed))
+}
+
+fn render<Row, Entry: From<Row> + Serialize>(field: &str, page: Page<Row>) -> Value {
+    json!({
+        field: Vec::from_iter(page.entries.into_iter().map(Entry::from)),
+        "cursor": page.cursor.map(|it| it.to_string()),
+        "oldestBlock": U64::from(page.oldest_block),
+        "throughBlock": U64::from(page.last_block.0),
+    })
+}
+
+pub(super) fn render_transfers(mut page: Page<Paid>) -> Value {
+    let end = page.end_cursor.take().map(|it| it.to_string());
+    let mut rendered = render::<_, Transfer>("transfers", page);
+    rendered["endCursor"] = end.into();
+    rendered
+}
+
+struct Query(Map<String, Value>);
+
+impl Query {
+    fn take<T: DeserializeOwned>(&mut self, field: &'static str) -> Result<Option<T>> {
+        let value = self.0.remove(field).unwrap_or_default();
         serde_json::from_value(value).map_err(|error| Error::param(field, error))
     }
-    let wallet = take(&mut query, wallet_field)?;
-    let wallet = wallet.ok_or_else(|| Error::param(wallet_field, "it is required"))?;
-    let cursor = take::<String>(&mut query, "cursor")?.map(|it| it.parse()).transpose()?;
-    let limit = take::<U64>(&mut query, "limit")?.map_or(LISTED_ENTRIES, |it| it.saturating_to());
-    if !(1..=MOST_LISTED_ENTRIES).contains(&limit) {
-        return Err(Error::param("limit", format!("it must be from 1 to {MOST_LISTED_ENTRIES}")));
-    }
-    let is_newest_first = take(&mut query, "newestFirst")?.unwrap_or(false);
-    match query.keys().next() {
-        Some(unknown) => Err(Error::param("query", format!("unknown field `{unknown}`"))),
-        None => Ok(Listing { wallet, cursor, limit, is_newest_first }),
+
+    /// Takes the fields that every listing has, and allows no other.
+    fn finish(mut self, wallet: Address, from_block: Option<u64>) -> Result<Listing> {
+        let cursor = self.take::<String>("cursor")?.map(|it| it.parse()).transpose()?;
+        let limit = self.take::<U64>("limit")?.map_or(LISTED_ENTRIES, |it| it.saturating_to());
+        if !(1..=MOST_LISTED_ENTRIES).contains(&limit) {
+            return Err(Error::param(
+                "limit",
+                format!("it must be from 1 to {MOST_LISTED_ENTRIES}"),
+            ));
+        }
+        let is_newest_first = self.take("newestFirst")?.unwrap_or(false);
+        match self.0.keys().next() {
+            Some(unknown) => Err(Error::param("query", format!("unknown field `{unknown}`"))),
+            None => Ok(Listing { wallet, cursor, from_block, limit, is_newest_first }),
+        }
     }
 }

@@ -36,7 +36,7 @@ impl Head {
     fn needed_for(verdict: &Verdict) -> Self {
         match verdict {
             Verdict::Rejected(rejection) => match rejection.reason.basis() {
-                Basis::Bytes | Basis::Final => Self::Unchecked,
+                Basis::Bytes | Basis::Final | Basis::Rights => Self::Unchecked,
                 Basis::Account => Self::Readable,
                 Basis::Rule => Self::Current,
             },

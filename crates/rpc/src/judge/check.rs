@@ -59,8 +59,8 @@ impl Standing<'_> {
     fn check(self, tx @ Candidate { record, max_cost, .. }: &Candidate) -> Result<(), Rejection> {
         let PendingAccount { account, is_partial, deferred_from, .. } = self.pending;
         let (Tx { sender, nonce, .. }, quota) = (record, quota_of(tx, &self.tip.params));
-        Err(if let Some(before_ms) = self.passed_accept_before(record) {
-            Rejection::past_accept_before(before_ms, self.log_ms)
+        Err(if let Some(rejection) = too_late(self.head, self.log_ms, record) {
+            rejection
         } else if *nonce < account.nonce {
             taken_nonce(*nonce, self.head.account(*sender).nonce, account.nonce)
         } else if self.tip.env().blocked.has(sender) {
@@ -81,12 +81,20 @@ impl Standing<'_> {
             return Ok(());
         })
     }
+}
 
-    /// The time binds only once every block that can still take the transaction has the fork.
-    fn passed_accept_before(self, tx: &Tx) -> Option<u64> {
-        let before_ms = accept_before(&tx.envelope()?)?;
-        (before_ms <= self.log_ms && self.head.manifest.has(Fork::Deadlines)).then_some(before_ms)
-    }
+/// `acceptBefore` binds only once every block that can still take the transaction has the fork.
+fn too_late(head: &Block, log_ms: u64, tx: &Tx) -> Option<Rejection> {
+    let before_ms = accept_before(&tx.envelope()?)?;
+    (before_ms <= log_ms && head.manifest.has(Fork::Deadlines))
+        .then(|| Rejection::past_accept_before(before_ms, log_ms))
+}
+
+/// A rejection by these rules that no later block can lift, and which so gives a send a definite end.
+pub fn lasting_rejection(head: &Block, log_ms: u64, tx: &Tx) -> Option<Rejection> {
+    let next = head.account(tx.sender).nonce;
+    too_late(head, log_ms, tx)
+        .or_else(|| (tx.nonce < next).then(|| taken_nonce(tx.nonce, next, next)))
 }
 
 /// What its sender may have open. A bank's own account needs more than a wallet, and earns it: each further

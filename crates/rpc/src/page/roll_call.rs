@@ -8,6 +8,7 @@ use std::{
 use futures::{StreamExt, stream};
 use kestrel_net::Net;
 use kestrel_node::{
+    cause::Cause,
     participants,
     survey::{self, NodeReport},
 };
@@ -17,13 +18,19 @@ use serde_json::{Value, json};
 /// The least time between two rounds, and what each node adds: 1,000 nodes are asked every 6 s.
 const PAUSE: Duration = Duration::from_secs(1);
 const PAUSE_PER_NODE: Duration = Duration::from_millis(5);
-/// An older round is from an earlier visit, and is not shown.
-const SHELF_LIFE: Duration = Duration::from_secs(20);
+/// A round that has been due for this long had no watcher, so the last one is out of date.
+const LONGEST_ABSENCE: Duration = Duration::from_secs(2);
+
+pub struct Round {
+    ended: Instant,
+    pub cause: Cause,
+    pub shown: Value,
+}
 
 pub struct RollCall {
     net: Net,
     http: reqwest::Client,
-    latest: Mutex<Option<(Instant, Arc<Value>)>>,
+    latest: Mutex<Option<Arc<Round>>>,
     /// Counts the rounds, and is held during one and the pause after it.
     turn: Arc<tokio::sync::Mutex<u64>>,
 }
@@ -35,22 +42,23 @@ impl RollCall {
     }
 
     /// The last round, without waiting for the next, which this starts if it is due.
-    pub fn latest(self: &Arc<Self>) -> Option<Arc<Value>> {
+    pub fn latest(self: &Arc<Self>) -> Option<Arc<Round>> {
         if let Ok(mut turn) = self.turn.clone().try_lock_owned() {
             let this = self.clone();
+            let pause = PAUSE + PAUSE_PER_NODE * self.net.topology().nodes.len() as u32;
+            self.latest.lock().take_if(|round| round.ended.elapsed() > pause + LONGEST_ABSENCE);
             *turn += 1;
             tokio::spawn(async move {
                 let round = Arc::new(this.round(*turn).await);
-                *this.latest.lock() = Some((Instant::now(), round));
-                let nodes = this.net.topology().nodes.len() as u32;
-                tokio::time::sleep(PAUSE + PAUSE_PER_NODE * nodes).await;
+                *this.latest.lock() = Some(round);
+                tokio::time::sleep(pause).await;
                 drop(turn);
             });
         }
-        self.latest.lock().clone().filter(|(at, _)| at.elapsed() < SHELF_LIFE).map(|(_, v)| v)
+        self.latest.lock().clone()
     }
 
-    async fn round(&self, number: u64) -> Value {
+    async fn round(&self, number: u64) -> Round {
         let asks = stream::iter(self.net.topology().nodes.clone()).map(|node| async move {
             let status = survey::ask(&self.http, &node.name, &node.ops).await;
             NodeReport::new(&node.name, node.role, node.participant.as_deref(), status)
@@ -66,14 +74,17 @@ impl RollCall {
                 "alarm": alarm,
             })
         };
+        let mut cause = Cause::find(&nodes, &confirmers, true);
         // A restore passes through the same state, and a recovery then could lose data.
-        let missing = survey::missing(&nodes, &confirmers);
-        let missing = missing.iter().map(|it| it.trim_end_matches(survey::RECOVERY_ADVICE));
-        json!({
+        for missing in &mut cause.missing {
+            missing.truncate(missing.trim_end_matches(survey::RECOVERY_ADVICE).len());
+        }
+        let shown = json!({
             "nodes": nodes.iter().map(shown).collect::<Vec<_>>(),
-            "missing": missing.collect::<Vec<_>>(),
+            "missing": cause.missing,
             "stoodInFor": Vec::from_iter(participants::mandates(&nodes).absences.into_keys()),
             "round": number,
-        })
+        });
+        Round { ended: Instant::now(), cause, shown }
     }
 }

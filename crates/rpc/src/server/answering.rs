@@ -1,6 +1,7 @@
 //! Answers one question of a front from this node's own backend.
 
 use std::{
+    collections::VecDeque,
     mem::take,
     sync::Arc,
     time::{Duration, Instant},
@@ -20,6 +21,7 @@ use kestrel_rpc_types::{
     error::{Error, left_behind},
     limits::{FIND_TIME, SEND_TIME},
     mark::Floor,
+    methods::{ESTIMATE, FILL},
     wire::{Failure, Ruling, Told, Topic, json_of, text_of},
 };
 use tokio::{sync::mpsc, time::timeout};
@@ -32,6 +34,10 @@ use super::{
 /// A longer result goes in pieces.
 const SHORT_BYTES: usize = 16 << 10;
 const PIECE_BYTES: usize = 256 << 10;
+/// At 300,000 a second a block's outcomes are 170 pieces, which must arrive within one interval.
+/// So several go at once, unless the link is so narrow that they would hold up other answers.
+const PIECES_AHEAD: usize = 4;
+const QUICK_PIECE: Duration = Duration::from_millis(50);
 /// How long a front may keep a question open after its answer. It outlasts a batch with a held call.
 const LONGEST_KEPT: Duration = Duration::from_secs(70);
 const UNREAD: Error = Error::Busy("too many replies are waiting to be read");
@@ -71,8 +77,8 @@ impl Question {
             Topic::Read { method, calls, takes_long_group } => {
                 return self.read(&method, calls, takes_long_group).await;
             }
-            Topic::Subscribe { method, params, resume_at, takes_pieces } => {
-                Box::pin(self.push(&method, params, resume_at, takes_pieces)).await
+            Topic::Subscribe { method, params, resume_at, takes_pieces, takes_offers } => {
+                Box::pin(self.push(&method, params, resume_at, takes_pieces, takes_offers)).await
             }
             Topic::Unfinished { hash, number } => {
                 Told::Unfinished { found: self.find(hash, number).await }
@@ -139,7 +145,13 @@ impl Question {
         calls: Vec<Option<String>>,
         takes_long_group: bool,
     ) -> (Told, Option<Aftermath>) {
-        if let Err(error) = self.reach_floor().await {
+        let may_begin = async {
+            if [FILL, ESTIMATE].contains(&method) {
+                self.server.beginnings.pass(&self.request).await.or(Err(Error::Crowded))?;
+            }
+            self.reach_floor().await
+        };
+        if let Err(error) = may_begin.await {
             let answers = calls.iter().map(|_| Err(error.clone().into())).collect();
             return (Told::Read { answers, stale_head: None }, None);
         }
@@ -186,7 +198,10 @@ impl Question {
                 (Told::Long { is_failure, shared_id: result.shared_id(), stale_head }, result)
             }
             Err(answers) => {
-                let as_json = |it: Result<_, Failure>| Ok(json_of(text_of(it?))?);
+                let as_json = |it: Result<_, Failure>| match it? {
+                    Encoded::Own(json) => Ok(json),
+                    shared => Ok(json_of(text_of(shared))?),
+                };
                 let all: Vec<Result<_, Failure>> = answers.into_iter().map(as_json).collect();
                 (Told::LongGroup { stale_head }, answers::answer(Ok(all))?)
             }
@@ -208,9 +223,29 @@ impl Question {
     }
 
     async fn tell_pieces(&self, text: &[u8]) {
-        for piece in text.chunks(PIECE_BYTES) {
-            self.exchange.tell_and_wait(Told::Piece { text: Bytes::copy_from_slice(piece) }).await;
-            self.connection.note_taken(piece.len());
+        let (mut pieces, mut ahead, mut most_ahead) =
+            (text.chunks(PIECE_BYTES), VecDeque::new(), 1_usize);
+        loop {
+            for piece in pieces.by_ref().take(most_ahead.saturating_sub(ahead.len())) {
+                let (told, began) =
+                    (Told::Piece { text: Bytes::copy_from_slice(piece) }, Instant::now());
+                ahead.push_back((self.exchange.tell_ahead(told).await, piece.len(), began));
+            }
+            let Some((taken, bytes, began)) = ahead.pop_front() else { return };
+            taken.await.ok();
+            self.connection.note_taken(bytes);
+            most_ahead = if began.elapsed() < QUICK_PIECE { PIECES_AHEAD } else { 1 };
+        }
+    }
+
+    async fn push_long(&self, message: String, takes_offers: bool) {
+        let hash = move || (takes_offers.then(|| blake3::hash(message.as_bytes())), message);
+        let (hash, message) = kestrel_net::blocking(hash).await;
+        match hash {
+            Some(hash) if !self.exchange.offer(hash.as_bytes().into()).await => {
+                self.connection.note_taken(message.len());
+            }
+            _ => self.tell_pieces(message.as_bytes()).await,
         }
     }
 
@@ -220,6 +255,7 @@ impl Question {
         params: Option<String>,
         resume_at: Option<u64>,
         takes_pieces: bool,
+        takes_offers: bool,
     ) -> Told {
         if let Err(error) = self.reach_floor().await {
             return Told::Subscribed { first_block: Err(error.into()) };
@@ -253,7 +289,7 @@ impl Question {
                     && takes_pieces
                     && message.len() > PIECE_BYTES
                 {
-                    self.tell_pieces(take(message).as_bytes()).await;
+                    self.push_long(take(message), takes_offers).await;
                 }
                 self.exchange.tell_holding(told, unsent).await;
             }

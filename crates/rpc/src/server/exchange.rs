@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use alloy_primitives::B256;
 use kestrel_admission::{Budget, Caller, Permit, Reserve, Resource, Shape};
 use kestrel_rpc_types::wire::{Replied, Told};
 use parking_lot::Mutex;
@@ -47,6 +48,7 @@ struct Open {
     ended: oneshot::Sender<bool>,
     /// Something to drop for each item that the front has yet to take.
     untaken: VecDeque<Box<dyn Send>>,
+    is_offer_declined: bool,
 }
 
 /// The way back to the asker of one question.
@@ -76,13 +78,20 @@ impl Exchanges {
             return None;
         }
         let (ended, heard) = oneshot::channel();
-        open.insert(id, Open { ended, untaken: VecDeque::new() });
+        open.insert(id, Open { ended, untaken: VecDeque::new(), is_offer_declined: false });
         Some((exchange, heard))
     }
 
     pub fn note_taken(&self, id: u64, count: usize) {
         if let Some(Open { untaken, .. }) = self.0.open.lock().get_mut(&id) {
             untaken.drain(..count.min(untaken.len()));
+        }
+    }
+
+    pub fn note_declined(&self, id: u64) {
+        if let Some(open) = self.0.open.lock().get_mut(&id) {
+            open.is_offer_declined = true;
+            open.untaken.pop_front();
         }
     }
 
@@ -113,11 +122,22 @@ impl Exchange {
         }
     }
 
-    /// Returns once the front has taken the item, or has ended the question.
-    pub async fn tell_and_wait(&self, told: Told) {
-        let (held, taken) = oneshot::channel::<()>();
+    /// What it returns ends once the front has taken the item, or has ended the question.
+    pub async fn tell_ahead(&self, told: Told) -> oneshot::Receiver<()> {
+        let (held, taken) = oneshot::channel();
         self.tell_holding(told, held).await;
-        taken.await.ok();
+        taken
+    }
+
+    pub async fn tell_and_wait(&self, told: Told) {
+        self.tell_ahead(told).await.await.ok();
+    }
+
+    /// Returns whether the front wants the message with this hash.
+    pub async fn offer(&self, hash: B256) -> bool {
+        self.tell_and_wait(Told::Offered { hash }).await;
+        let mut open = self.shared.open.lock();
+        open.get_mut(&self.id).is_some_and(|it| !std::mem::take(&mut it.is_offer_declined))
     }
 
     pub async fn tell_last(&self, told: Told) {

@@ -64,6 +64,31 @@ async fn assert_tells_unknown_from_old(archive: Option<&TempDir>) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_node_tells_the_loser_of_a_race_from_a_later_copy_in_the_same_block() {
+    let (world, rpc) = World::start().await;
+    let [paid, ..] = some_history(&world, &rpc).await;
+    let peer = world.launch("rpc-2").await.ready().await;
+    let loser = alice().pay(0, PAYEE, 77);
+    [&paid, &loser].into_iter().for_each(|tx| _ = world.stores().append(tx.clone()));
+    let number = world.finalize(&rpc).await.header.number;
+    while world.finalize(&rpc).await.header.number < 22 {}
+    world.lose_history(rpc).await;
+    while world.finalize(&peer).await.header.number < 30 {}
+    let (source, fetch) = (world.open("rpc-3").await.net, FetchBlock { number, first: 0 });
+    let block = source.peer("rpc-2").call(&fetch, Duration::from_secs(60)).await.unwrap().result;
+    peer.node.net.handle(move |_: Caller, asked: FetchBlock| {
+        let page = (asked.number == number).then(|| Page { result: block.clone(), is_last: true });
+        ready(page.ok_or(CallError::Unavailable("no such block".into())))
+    });
+    world.stores().hides_start = true;
+
+    let rpc = world.launch("rpc-1").await.ready().await;
+    let status = "kestrel_getTransactionStatus";
+    rpc.wait_for(status, json!([loser.hash]), |it| it["reason"] == "nonce_used").await;
+    assert_eq!(rpc.error(status, json!([paid.hash])).await["code"], -32002);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_peer_whose_index_leaves_out_payments_is_named_and_causes_no_false_null() {
     assert_false_index_is_refused(Some(&TempDir::new().unwrap())).await;
 }

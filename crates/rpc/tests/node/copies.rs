@@ -113,7 +113,11 @@ async fn a_forged_record_does_not_swallow_the_true_transaction() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_forged_record_does_not_reopen_a_finalized_hash() {
-    let (world, rpc) = World::start().await;
+    // A leader that does not check signatures can run only below version 6.
+    let wallets = [alice().address, bob().address];
+    let (genesis, block) = testing::genesis_of_version(5, testing::params(), &wallets);
+    let world = World::of(&genesis, block, &wallets).await;
+    let rpc = world.launch("rpc-1").await.ready().await;
     let payment = [alice().pay(0, PAYEE, 1)];
     rpc.send(&payment[0]).await;
     world.finalize(&rpc).await;

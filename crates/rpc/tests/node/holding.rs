@@ -306,6 +306,10 @@ async fn viem_gets_no_null_receipt_while_a_rival_for_the_nonce_may_commit() {
     for reply in [ask(viem, &winner).await, ask(other, &loser).await].concat() {
         assert_eq!(reply.get("result"), Some(&Value::Null), "{reply}");
     }
+    // jsonrpsee writes a call as viem does.
+    let socket = WsClientBuilder::default().build(rpc.url.replace("http", "ws")).await.unwrap();
+    let receipt = socket.request::<Value, _>(RECEIPT, rpc_params![loser.hash]).await;
+    assert_eq!(receipt.unwrap(), Value::Null);
     for reply in ask(viem, &loser).await {
         assert_eq!(reply["error"]["code"], -32005, "{reply}");
         assert_eq!(reply["error"]["data"]["reason"], "has_rival");

@@ -107,11 +107,12 @@ async fn a_listing_has_refusals_and_no_later_copies_and_checks_its_query() {
         Vec::from_iter(sent.iter().map(|it| it["hash"].clone())),
         txs.each_ref().map(|tx| json!(tx.hash))
     );
+    let time = rpc.call("eth_getHeaderByNumber", json!(["0x1"])).await["timestamp"].take();
     let refused = json!({ "hash": txs[1].hash, "nonce": "0x1", "status": "refused",
-        "reason": "bank_frozen", "blockNumber": "0x1", "fee": "0x0" });
+        "reason": "bank_frozen", "blockNumber": "0x1", "blockTimestamp": time, "fee": "0x0" });
     assert_eq!((&sent[1], &sent[0]["result"]), (&refused, &json!("success")));
     let paid = list(&rpc, TRANSFERS, PAYEE, json!({ "limit": "0x1", "newestFirst": true })).await;
-    let coin = json!({ "transactionHash": txs[0].hash, "blockNumber": "0x1",
+    let coin = json!({ "transactionHash": txs[0].hash, "blockNumber": "0x1", "blockTimestamp": time,
         "from": alice().address, "to": PAYEE, "amount": "0x5" });
     assert_eq!((paid.len(), &paid[0]["token"], &paid[1]), (2, &json!(BulkWallets::TOKEN), &coin));
 

@@ -257,3 +257,19 @@ async fn a_payment_is_not_shed_for_sharing_an_append_with_a_large_transaction() 
     let (shed, taken) = tokio::join!(send_batch(&rpc, &first), send_batch(&rpc, &second));
     assert!(is_shed(&shed[0], &large) && taken[0].is_ok(), "{shed:?} {taken:?}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_whose_queues_fill_because_it_is_cut_off_says_so_and_not_that_it_is_overloaded() {
+    let (world, rpc) = World::start().await;
+    world.take_down_both_groups();
+    let tx = alice().pay(0, PAYEE, 1);
+    assert!(is_in_doubt(&rpc.try_send(&tx).await));
+    until(async || !rpc.node.health.is_in_service()).await;
+    // That is more than the gate ever holds.
+    let batch = [&tx; 1_000];
+    let answers = join_all((0..40).map(|_| send_batch(&rpc, &batch))).await.concat();
+    let messages = answers.iter().map(|it| it.as_ref().unwrap_err()["message"].as_str().unwrap());
+    let count = |start: &str| messages.clone().filter(|it| it.starts_with(start)).count();
+    assert_eq!(count("in doubt: overloaded"), 0);
+    assert!(count("in doubt: this node is cut off") > 0);
+}

@@ -50,7 +50,7 @@ pub struct World {
     cluster: TestCluster,
     folder: tempfile::TempDir,
     pub log: Node,
-    _ledger: Node,
+    ledger: Node,
     /// For each rpc node that has never been opened, one that says that it has shown nothing.
     stand_ins: Mutex<HashMap<String, Net>>,
 }
@@ -109,12 +109,17 @@ impl World {
             (node.name.clone(), net)
         });
         let stand_ins = Mutex::new(stand_ins.collect());
-        Self { stores, cluster, folder, log, _ledger: ledger, stand_ins }
+        Self { stores, cluster, folder, log, ledger, stand_ins }
     }
 
     /// From now on, the rpc node of this name is down until it is launched.
     pub fn take_down(&self, name: &str) {
         self.stand_ins.lock().remove(name).inspect(Net::close);
+    }
+
+    pub fn take_down_both_groups(&self) {
+        self.log.net.close();
+        self.ledger.net.close();
     }
 
     pub fn stores(&self) -> MutexGuard<'_, Stores> {

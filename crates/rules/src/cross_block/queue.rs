@@ -102,8 +102,13 @@ impl Queue {
         self.ready.contains(&position)
     }
 
+    #[inline]
+    pub fn has_sender(&self, sender: Address) -> bool {
+        self.senders.contains_key(&sender)
+    }
+
     pub fn has(&self, sender: Address, hash: TxHash) -> bool {
-        self.senders.contains_key(&sender) && self.hashes.contains(&(sender, hash))
+        self.has_sender(sender) && self.hashes.contains(&(sender, hash))
     }
 
     /// One sender's transactions with a nonce from `nonce` up.

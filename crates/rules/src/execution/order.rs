@@ -42,6 +42,14 @@ impl<E: Executor> Execution<E> {
         self.kept_orders.last().expect("it starts with its parent's")
     }
 
+    /// Whether no later step has a place or has lost one, and no place is still to come.
+    pub(super) fn is_past_kept_order(&self) -> bool {
+        let kept = self.kept();
+        !self.is_within_kept_order()
+            && self.progress.late_runs_passed >= kept.order.late.len()
+            && kept.forfeit.is_none()
+    }
+
     /// The place of the present step's own transaction.
     pub(super) fn place_of_arrival(&self, tx: &Tx) -> Option<Place> {
         let kept = self.kept();

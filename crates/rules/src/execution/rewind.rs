@@ -16,6 +16,7 @@ pub(super) struct Mark {
     state: usize,
     cross_block_undo: usize,
     steps: usize,
+    plain_steps: usize,
     txs: usize,
     legs: usize,
     refusals: usize,
@@ -39,6 +40,7 @@ impl<E: Executor> Execution<E> {
             state: self.executor.savepoint(),
             cross_block_undo: self.cross_block_undo.len(),
             steps: self.step_marks.len(),
+            plain_steps: self.plain_savepoints.len(),
             txs: self.body.txs.len(),
             legs: self.body.legs.len(),
             refusals: self.body.refusals.len(),
@@ -47,6 +49,14 @@ impl<E: Executor> Execution<E> {
             late: self.body.late.len(),
             kept_orders: self.kept_orders.len(),
         }
+    }
+
+    /// Whether the block has had a step, and the last has changed no cross-block state and kept no order.
+    pub(super) fn has_last_step_left_all_waiting(&self) -> bool {
+        self.step_marks.last().is_some_and(|mark| {
+            mark.cross_block_undo == self.cross_block_undo.len()
+                && mark.kept_orders == self.kept_orders.len()
+        })
     }
 
     /// Adds to the hold list, before anything is done about the answer.
@@ -97,14 +107,33 @@ impl<E: Executor> Execution<E> {
     pub fn rewind(&mut self, to: Position) {
         if to <= self.start.position {
             self.rewind_to_entry(0);
-        } else if let Some(mark) = self.step_marks.get((to.0 - self.start.position.0) as usize) {
-            self.restore(*mark);
+        } else if let Some(mark) = self.mark_before(to) {
+            self.restore(mark);
         } else if to == self.end() && self.progress.phase == Phase::PastEnd {
             if self.has_reported_order() {
                 self.rewind_to_entry(self.next_entry() - 1);
             }
             self.progress.phase = Phase::NotBegun;
         }
+    }
+
+    /// The execution just before the step at `to`, if that has begun. It must then be restored.
+    fn mark_before(&mut self, to: Position) -> Option<Mark> {
+        let earlier = self.step_marks.partition_point(|mark| mark.progress.end <= to);
+        let mark = *self.step_marks.get(earlier.checked_sub(1)?)?;
+        if mark.progress.end == to || to >= self.end() {
+            return (mark.progress.end == to).then_some(mark);
+        }
+        let count = (to.0 - mark.progress.end.0) as usize;
+        self.progress = mark.progress;
+        for index in mark.txs..mark.txs + count {
+            let both = self.body.txs.get(index).cloned().zip(self.body.receipts.get(index));
+            let (tx, receipt) = both.expect("each plain step has included its transaction");
+            self.count_plain(&tx, receipt.gas_used, receipt.work);
+        }
+        let (txs, plain_steps) = (mark.txs + count, mark.plain_steps + count);
+        let state = *self.plain_savepoints.get(plain_steps).expect("that step was plain too");
+        Some(Mark { progress: self.progress, state, steps: earlier, plain_steps, txs, ..mark })
     }
 
     fn restore(&mut self, mark: Mark) {
@@ -114,6 +143,7 @@ impl<E: Executor> Execution<E> {
             self.cross_block.apply(edit);
         }
         self.step_marks.truncate(mark.steps);
+        self.plain_savepoints.truncate(mark.plain_steps);
         self.asked.truncate(mark.entries);
         self.kept_orders.truncate(mark.kept_orders);
         let (body, end) = (&mut self.body, mark.progress.end);

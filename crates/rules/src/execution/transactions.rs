@@ -139,6 +139,11 @@ impl<E: Executor> Execution<E> {
         executed.work += legs.len() as Work * weights::LEG;
         if executed.parties.iter().any(|party| self.env.blocked.has(party)) {
             Ok(Decision::wasting(Reason::WalletBlocked, &executed))
+        } else if self.env.blocked.had_reverted(&tx.hash)
+            && executed.success
+            && self.env.has(Fork::RevertsAreKept)
+        {
+            Ok(Decision::wasting(Reason::RefusedBefore, &executed))
         } else if let Err(reason) = executed.check(&self.env.params, self.env.base_fee(), &legs) {
             Ok(Decision::wasting(reason, &executed))
         } else if legs.is_empty() {
@@ -182,7 +187,7 @@ impl<E: Executor> Execution<E> {
 
     /// The decision on a valid transaction that cannot run now.
     fn judge_without_running(&self, tx: &Tx, funding: Funding) -> Option<Decision> {
-        let next_nonce = self.nonce(tx.sender);
+        let next_nonce = self.executor.next_nonce(tx);
         if tx.nonce < next_nonce {
             Some(Decision::Refuse(Reason::NonceUsed))
         } else if self.has_expired(tx) {

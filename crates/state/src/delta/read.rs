@@ -26,13 +26,6 @@ const PIECE_BYTES: usize = 4 << 10;
 const UNDECODABLE: ReadError = ReadError::Damaged("a frame does not decode");
 
 impl State {
-    /// Reads one delta, and no further, that was written with this state as its base.
-    pub fn read_delta(&self, input: impl Read) -> Result<State, ReadError> {
-        self.read_deltas([Ok(input)])
-    }
-
-    /// The same as reading each delta onto the result of the one before, but the states between
-    /// are never built, so only the last root is checked. All the inputs are open at once.
     pub fn read_deltas(
         &self,
         inputs: impl IntoIterator<Item = io::Result<impl Read>>,

@@ -5,10 +5,10 @@ use std::io::{self, Write};
 use alloy_primitives::KECCAK256_EMPTY;
 use alloy_trie::EMPTY_ROOT_HASH;
 use imbl::ordmap::DiffItem;
+use kestrel_reference_state::map_in_order;
 
 use super::{AccountDelta, Entry, Frame, Key, MAGIC, VERSION, Word};
 use crate::account::{self, Account, Storage, unpack_slot};
-use crate::in_order::map_in_order;
 use crate::span::{SPAN_BYTES, Span};
 use crate::state::State;
 
@@ -20,8 +20,6 @@ const FRAME_CODE_BYTES: usize = 1 << 20;
 const MOST_SPAN_LEAVES: usize = SPAN_BYTES / 24;
 
 impl State {
-    /// Writes what turns `base` into this state. When one descends from the other, the work is in
-    /// proportion to what changed. The bytes depend only on the two states' contents.
     pub fn write_delta(&self, base: &State, mut out: impl Write) -> io::Result<()> {
         self.write_around(base, &mut out, |out| {
             let mut writer = Writer { out, accounts: Vec::new(), leaves: 0 };
@@ -34,7 +32,6 @@ impl State {
         })
     }
 
-    /// Writes a delta from the empty state, on rayon's threads.
     pub fn write_image(&self, mut out: impl Write) -> io::Result<()> {
         self.write_around(&State::default(), &mut out, |out| {
             let spans = self.spans().into_iter().map(Ok);
@@ -42,7 +39,6 @@ impl State {
         })
     }
 
-    /// Writes all of a delta but its accounts, for which it calls `accounts`.
     pub fn write_around<W: Write>(
         &self,
         base: &State,
@@ -55,8 +51,6 @@ impl State {
         out.write_all(&encode(&Frame::Root(self.root()))?)
     }
 
-    /// A span's leaves. Those of all the spans in turn, from any copies of this state, are the
-    /// accounts of its delta from the empty state. A span that is too long is refused.
     pub fn encode_span(&self, span: &Span) -> io::Result<Vec<u8>> {
         let (mut accounts, mut room) = (Vec::new(), 0..MOST_SPAN_LEAVES);
         let mut count = || room.next().ok_or_else(|| io::Error::other("the span is too long"));

@@ -1,16 +1,12 @@
 //! Hashes and proofs: what Ethereum's trie has where a [`Node`] is.
-//!
-//! Work goes a level at a time, so that each level's messages fill the vector lanes together.
 
 use alloy_primitives::{B256, Bytes};
 
 use super::Kind;
+use super::batch::{Batch, Made};
 use super::leaves::{KEY_NIBBLES, Leaves, under};
 use super::node::{Hashes, Node};
-use crate::encoding::{Path, Reference, encode_branch, encode_hashes, nibble, shared_nibbles};
-
-/// Subtrees that are hashed together. Their messages must stay in the core's cache.
-const AT_ONCE: usize = 64;
+use crate::encoding::{Path, Reference, encode_branch, nibble, shared_nibbles};
 
 /// What lies under one slot.
 #[derive(Clone, Copy)]
@@ -51,161 +47,120 @@ impl<'a> Subtree<'a> {
 }
 
 /// The reference to each subtree, which is blank if that is empty. The nodes keep the hashes that they lacked.
-pub(crate) fn references(kind: Kind, level: &[Placed]) -> Vec<Reference> {
-    if level.len() > AT_ONCE || level.is_empty() {
-        return level.chunks(AT_ONCE).flat_map(|some| references(kind, some)).collect();
+pub(crate) fn references(kind: Kind, trees: &[Placed]) -> Vec<Reference> {
+    let (parts, children, learnt) = Default::default();
+    let mut walk = Walk { kind, batch: Batch::take(), parts, children, learnt };
+    let made = Vec::from_iter(trees.iter().map(|placed| walk.subtree(*placed)));
+    let Walk { mut batch, learnt, .. } = walk;
+    batch.hash_all();
+    for (hashes, slot, made) in learnt {
+        batch.reference(made).hash().iter().for_each(|hash| hashes.set(slot.into(), hash));
     }
-    let mut found = vec![Reference::BLANK; level.len()];
-    let (mut loose, mut branches, mut below, mut slots) =
-        <(Vec<_>, Vec<_>, Vec<_>, Vec<_>)>::default();
-    for (index, &(tree, depth)) in level.iter().enumerate() {
-        match tree.hashes() {
-            Err([]) => {}
-            Err(leaves) => loose.push((index, leaves, depth)),
-            Ok((node, hashes)) => {
-                let (first, mut count) = (below.len(), 0);
-                for slot in 0..16 {
-                    if hashes.has(slot) {
-                        count += 1;
-                    } else if let Some(child) = Subtree::child_of(node, slot) {
-                        below.push((child, depth + 1));
-                        slots.push(slot);
-                        count += 1;
-                    }
-                }
-                if count >= 2 {
-                    branches.push((index, hashes, first..below.len()));
-                } else {
-                    below.truncate(first);
-                    slots.truncate(first);
-                    found[index] = Opened::new(kind, (tree, depth)).reference();
-                }
-            }
-        }
-    }
-    let of_leaves = of_leaves(kind, &loose);
-    loose.iter().zip(of_leaves).for_each(|((index, ..), reference)| found[*index] = reference);
-    let made = references(kind, &below);
-    let own = Reference::to_each(&branches, |(_, hashes, new), out| {
-        encode_kept(hashes, slots[new.clone()].iter().copied().zip(&made[new.clone()]), out);
-    });
-    branches.iter().zip(own).for_each(|((index, ..), reference)| found[*index] = reference);
-    found
+    let reference = |made: Option<Made>| made.map_or(Reference::BLANK, |it| batch.reference(it));
+    let references = made.into_iter().map(reference).collect();
+    batch.give_back();
+    references
 }
 
-/// Writes a branch from the hashes that it keeps and the `new` references, which it keeps from now on.
-#[inline]
-fn encode_kept<'a>(
-    hashes: &Hashes,
-    new: impl Iterator<Item = (usize, &'a Reference)> + Clone,
-    out: &mut Vec<u8>,
-) {
-    let mut are_kept = true;
-    for (slot, reference) in new.clone() {
-        reference.hash().iter().for_each(|hash| hashes.set(slot, hash));
-        are_kept &= hashes.has(slot);
-    }
-    if are_kept {
-        let count = (0..16).filter(|slot| hashes.has(*slot)).count();
-        return encode_hashes(
-            count,
-            (0..16).filter_map(|slot| Some((slot, hashes.get(slot)?))),
-            out,
-        );
-    }
-    let mut all = std::array::from_fn(|slot| hashes.get(slot).map_or(Reference::BLANK, Into::into));
-    new.for_each(|(slot, reference)| all[slot] = *reference);
-    encode_slots(&all, out);
-}
-
-/// Writes a branch whose empty slots are blank.
-pub(crate) fn encode_slots(all: &[Reference; 16], out: &mut Vec<u8>) {
-    encode_branch(all.iter().enumerate().filter(|(_, it)| !it.is_blank()), &[], out);
+/// Adds to a batch every node whose hash is not kept, each after its children.
+struct Walk<'a> {
+    kind: Kind,
+    batch: Batch,
+    /// The children of the branches that are open within one cell.
+    parts: Vec<Part<'a>>,
+    /// The new children of the nodes that are open, with their slots.
+    children: Vec<(u8, Made)>,
+    /// The hashes that nodes are to keep.
+    learnt: Vec<(&'a Hashes, u8, Made)>,
 }
 
 /// A leaf, or the branch over several.
 #[derive(Clone, Copy)]
 struct Part<'a> {
     key: &'a B256,
-    /// The index of its reference.
-    made: u32,
-    /// Where its run of leaves starts.
-    start: u8,
-    /// The nibble just below the branch at which it forks from the next part, or 0 if it is the last.
-    joins_at: u8,
+    made: Made,
+    /// The nibble just below the branch at which it forks from the part before it.
+    joins_at: usize,
 }
 
-impl Part<'_> {
-    /// Where it starts, if the part before it joins at `before`.
+impl<'a> Walk<'a> {
+    /// `None` if it is empty.
     #[inline]
-    fn place(&self, before: u8) -> usize {
-        before.max(self.joins_at).max(self.start).into()
-    }
-}
-
-/// The reference to each run of leaves, from the nibble at which it starts.
-fn of_leaves(kind: Kind, runs: &[(usize, &[u8], usize)]) -> Vec<Reference> {
-    let mut parts = Vec::<Part>::with_capacity(runs.iter().map(|it| it.1.len() / 34).sum());
-    let mut values = Vec::with_capacity(parts.capacity());
-    for &(_, leaves, start) in runs {
-        let mut rest = Leaves(leaves);
-        while let Some(leaf) = rest.next() {
-            let next = rest.0.first_chunk::<32>();
-            let joins_at = next.map_or(0, |next| 1 + shared_nibbles(&leaf.key.0, next) as u8);
-            parts.push(Part {
-                key: leaf.key,
-                made: parts.len() as u32,
-                start: start as u8,
-                joins_at,
-            });
-            values.push(leaf.value);
+    fn subtree(&mut self, (tree, depth): Placed<'a>) -> Option<Made> {
+        match tree.hashes() {
+            Err(leaves) => self.leaves(Leaves(leaves), depth),
+            Ok((node, hashes)) => Some(self.node(node, hashes, depth)),
         }
     }
-    let mut before = 0;
-    let mut made = Reference::to_each(parts.iter().zip(values), |(part, value), out| {
-        kind.encode_leaf(part.key, part.place(before), value, out);
-        before = part.joins_at;
-    });
-    while parts.len() > runs.len() {
-        join_deepest(&mut parts, &mut made);
-    }
-    parts.iter().map(|part| made[part.made as usize]).collect()
-}
 
-/// Replaces with one part each run that makes a branch with no unmade branch below it.
-fn join_deepest(parts: &mut Vec<Part>, made: &mut Vec<Reference>) {
-    let (mut branches, mut joined) =
-        (Vec::with_capacity(parts.len() / 2), Vec::with_capacity(parts.len()));
-    let (mut rest, mut before) = (&parts[..], 0);
-    while let Some(&Part { joins_at, .. }) = rest.first() {
-        let last = rest.iter().take_while(|it| it.joins_at == joins_at && joins_at > 0).count();
-        if joins_at > before && rest[last].joins_at < joins_at {
-            let (run, part) = (&rest[..=last], rest[last]);
-            joined.push(Part { made: (made.len() + branches.len()) as u32, ..part });
-            branches.push((run, part.place(before)..usize::from(joins_at) - 1));
-            (rest, before) = (&rest[last + 1..], part.joins_at);
+    fn node(&mut self, node: &'a Node, hashes: &'a Hashes, depth: usize) -> Made {
+        let kept = hashes.mask();
+        let mut lacking = node.occupied(!kept);
+        if (kept | lacking).count_ones() < 2 {
+            return self
+                .batch
+                .known(&Opened::new(self.kind, (Subtree::Node(node), depth)).reference());
+        }
+        let first = self.children.len();
+        while lacking != 0 {
+            let slot = lacking.trailing_zeros() as u8;
+            lacking &= lacking - 1;
+            let child = Subtree::child_of(node, slot.into());
+            let made = child.and_then(|it| self.subtree((it, depth + 1))).expect("it is occupied");
+            self.children.push((slot, made));
+            self.learnt.push((hashes, slot, made));
+        }
+        let made = if self.children[first..].iter().all(|(_, it)| it.is_hashed()) {
+            self.batch.kept_branch((hashes, kept), &self.children[first..])
         } else {
-            joined.push(rest[0]);
-            (rest, before) = (&rest[1..], joins_at);
+            for slot in (0..16).filter(|slot| kept >> slot & 1 == 1) {
+                let hash = B256::from(hashes.bytes(slot.into()));
+                self.children.push((slot, self.batch.known(&hash.into())));
+            }
+            self.children[first..].sort_by_key(|(slot, _)| *slot);
+            self.batch.branch(self.children[first..].iter().map(|&(slot, it)| (slot.into(), it)))
+        };
+        self.children.truncate(first);
+        made
+    }
+
+    /// A leaf starts below the deeper of the branches at which it forks from its two neighbours. A branch
+    /// is complete once a leaf forks from the next above it.
+    fn leaves(&mut self, mut rest: Leaves<'a>, start: usize) -> Option<Made> {
+        let mut joins_at = start;
+        loop {
+            let (leaf, next) = (rest.next()?, rest.0.first_chunk::<32>());
+            let next_at = next.map_or(start, |next| 1 + shared_nibbles(&leaf.key.0, next));
+            let (key, made) = (leaf.key, self.batch.leaf(self.kind, leaf, joins_at.max(next_at)));
+            let mut part = Part { key, made, joins_at };
+            while part.joins_at > next_at {
+                part = self.join(part, next_at);
+            }
+            if next.is_none() {
+                return Some(part.made);
+            }
+            self.parts.push(part);
+            joins_at = next_at;
         }
     }
-    let own = Reference::to_each(&branches, |(run, nibbles), out| {
-        let children =
-            run.iter().map(|it| (nibble(&it.key.0, nibbles.end), &made[it.made as usize]));
-        match children.clone().all(|(_, it)| it.hash().is_some()) {
-            true => encode_hashes(
-                run.len(),
-                children.filter_map(|(slot, it)| Some((slot, *it.hash()?))),
-                out,
-            ),
-            false => encode_branch(children, &[], out),
-        }
-    });
-    let placed = own.into_iter().zip(branches);
-    made.extend(
-        placed.map(|(own, (run, nibbles))| own.behind(&Path { key: &run[0].key.0, nibbles })),
-    );
-    *parts = joined;
+
+    /// The branch whose `last` child this is, and which forks from the next leaf at `next_at`.
+    #[inline(always)]
+    fn join(&mut self, last: Part<'a>, next_at: usize) -> Part<'a> {
+        let first = self.parts.iter().rposition(|part| part.joins_at < last.joins_at);
+        let (first, depth) = (first.expect("a branch has two children"), last.joins_at - 1);
+        self.parts.push(last);
+        let children = self.parts[first..].iter().map(|it| (nibble(&it.key.0, depth), it.made));
+        let (branch, joins_at) = (self.batch.branch(children), self.parts[first].joins_at);
+        self.parts.truncate(first);
+        let made = self.batch.behind(branch, last.key, joins_at.max(next_at)..depth);
+        Part { key: last.key, made, joins_at }
+    }
+}
+
+/// Writes a branch whose empty slots are blank.
+pub(crate) fn encode_slots(all: &[Reference; 16], out: &mut Vec<u8>) {
+    encode_branch(all.iter().enumerate().filter(|(_, it)| !it.is_blank()), &[], out);
 }
 
 /// The top of a subtree as Ethereum has it, made one node at a time. That serves proofs, and a node with
@@ -242,11 +197,13 @@ impl<'a> Opened<'a> {
                 (key, tree) = (under(key, depth, slot, 0), only);
                 continue;
             }
-            let hashes = hashes.cloned().unwrap_or_default();
-            let lacking = used.iter().filter(|(slot, _)| !hashes.has(*slot));
+            let kept = |slot| hashes.and_then(|it| it.get(slot)).map(Reference::from);
+            let mut all = std::array::from_fn(|slot| kept(slot).unwrap_or(Reference::BLANK));
+            let lacking = used.iter().filter(|(slot, _)| all[*slot].is_blank());
             let (slots, below): (Vec<_>, Vec<_>) =
                 lacking.map(|&(slot, child)| (slot, (child, depth + 1))).unzip();
-            encode_kept(&hashes, slots.into_iter().zip(&references(kind, &below)), &mut rlp);
+            slots.into_iter().zip(references(kind, &below)).for_each(|(slot, it)| all[slot] = it);
+            encode_slots(&all, &mut rlp);
             return Self { key, nibbles: start..depth, rlp, children };
         }
         unreachable!("keys differ")
@@ -290,8 +247,7 @@ pub(crate) fn proof(kind: Kind, top: &Node, key: &B256) -> Vec<Bytes> {
 
 impl Kind {
     /// Writes the leaf that starts at nibble `start` of its key.
-    #[inline]
-    fn encode_leaf(self, key: &B256, start: usize, packed: &[u8], out: &mut Vec<u8>) {
+    pub(super) fn encode_leaf(self, key: &B256, start: usize, packed: &[u8], out: &mut Vec<u8>) {
         let path = Path { key: &key.0, nibbles: start..KEY_NIBBLES };
         match self {
             Self::Plain => path.encode_leaf(packed, out),

@@ -39,10 +39,21 @@ impl Hashes {
         self.0[slot][0].load(Relaxed) != 0
     }
 
+    /// A bit for each slot that it has.
     #[inline]
+    pub fn mask(&self) -> u16 {
+        (0..16).fold(0, |mask, slot| mask | u16::from(self.has(slot)) << slot)
+    }
+
     pub fn get(&self, slot: usize) -> Option<B256> {
-        let words = self.0[slot].each_ref().map(|word| word.load(Relaxed));
-        (words[0] != 0).then(|| B256::from_slice(words.map(u64::to_ne_bytes).as_flattened()))
+        self.has(slot).then(|| self.bytes(slot).into())
+    }
+
+    /// They mean nothing if it lacks that slot.
+    #[inline(always)]
+    pub fn bytes(&self, slot: usize) -> [u8; 32] {
+        let words = self.0[slot].each_ref().map(|word| word.load(Relaxed).to_ne_bytes());
+        *words.as_flattened().first_chunk().expect("it has four words")
     }
 
     #[inline]
@@ -99,11 +110,12 @@ impl Edit {
     #[inline]
     fn note(&mut self, write: &Leaf, old: &[u8]) -> bool {
         let old = Leaf { key: write.key, value: old };
-        if old.value != write.value {
+        let differs = old.value != write.value;
+        if differs {
             old.push(&mut self.replaced);
             self.added_bytes += write.bytes() as isize - old.bytes() as isize;
         }
-        old.value != write.value
+        differs
     }
 }
 
@@ -169,6 +181,23 @@ impl Node {
         });
         let hashes = (leaves.len() > SMALL_PAGE_BYTES).then(|| hashes.unwrap_or_default());
         Self::Page(Page { ends, leaves: leaves.into(), hashes })
+    }
+
+    /// A bit for each of these slots that has any leaves. It looks at no other child.
+    #[inline]
+    pub fn occupied(&self, slots: u16) -> u16 {
+        match self {
+            Self::Page(page) => {
+                let has_leaves = |slot: usize| usize::from(page.ends[slot]) > page.start(slot);
+                (0..16).fold(0, |all, slot| all | u16::from(has_leaves(slot)) << slot) & slots
+            }
+            Self::Fork(fork) => {
+                let is_empty = |it: &Self| matches!(it, Self::Page(page) if page.leaves.is_empty());
+                let asked = (0..16).filter(|slot| slots >> slot & 1 == 1);
+                asked.fold(0, |all, slot| all | u16::from(!is_empty(&fork.children[slot])) << slot)
+            }
+            Self::Stub => unreachable!("a stub's parent has its hash"),
+        }
     }
 
     /// The keys must rise strictly.
@@ -292,7 +321,10 @@ impl<'a> Cursor<'a> {
         }
         for cursor in cursors {
             let Node::Page(page) = cursor.node else { continue };
-            prefetch(page.cell(nibble(&cursor.key.0, cursor.depth)));
+            match &page.hashes {
+                None if wants_hashes => prefetch(page.leaves()),
+                _ => prefetch(page.cell(nibble(&cursor.key.0, cursor.depth))),
+            }
             page.hashes.as_deref().filter(|_| wants_hashes).into_iter().for_each(prefetch);
         }
     }

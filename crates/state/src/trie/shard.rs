@@ -30,7 +30,7 @@ const MOST_IDLE_LISTS: usize = 8;
 /// More than the blocks that are usually in flight.
 const PREFETCHED_LISTS: usize = 12;
 /// Searches whose cache misses overlap.
-pub(crate) const READS_AT_ONCE: usize = 32;
+pub(crate) const READS_AT_ONCE: usize = 64;
 
 struct Shard {
     /// The nibbles that all its keys share.

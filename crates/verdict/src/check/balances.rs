@@ -98,7 +98,11 @@ pub fn of_wallets(history: &History, _: &[Fate], found: &mut Findings) {
     }
     same(found, "the gateway's balance reconciles", closing.gateway, gateway);
     // Other senders' gas prices are not known.
-    if history.blocks.iter().flat_map(|block| &block.included).all(|tx| tx.tx.is_some()) {
+    if history
+        .blocks
+        .iter()
+        .all(|block| block.ours().count() == block.included.len() + block.unlisted)
+    {
         same(found, "the operator receives every fee", closing.operator, operator);
     }
     for books in [opening, closing] {

@@ -59,7 +59,8 @@ pub fn come_before_finality(history: &History, _: &[Fate], found: &mut Findings)
         found.require(in_time, P3, "a block is finalized only after its commit", which);
 
         if let Some(digest) = report.outcomes {
-            let agreed = *outcomes.entry(report.number).or_insert(digest) == digest;
+            let listed = (report.number, report.is_filtered);
+            let agreed = *outcomes.entry(listed).or_insert(digest) == digest;
             found.require(agreed, P3, "rpc nodes agree on a block's outcomes", which);
         }
     }

@@ -85,6 +85,7 @@ fn add_transactions(history: &mut History) {
         number,
         seen: at(1000 * number),
         included,
+        unlisted: 0,
         refused,
         times: StageTimes::default(),
     };
@@ -154,7 +155,14 @@ fn add_heads(history: &mut History) {
         history.commits.push(Commit { number, hash, parent_hash, legs });
         for node in ["one", "two"].map(String::from) {
             let seen = at(1000 * number);
-            history.reports.push(BlockReport { node, seen, number, hash, outcomes: Some(hash) });
+            history.reports.push(BlockReport {
+                node,
+                seen,
+                number,
+                hash,
+                outcomes: Some(hash),
+                is_filtered: false,
+            });
         }
     }
 }
@@ -201,6 +209,18 @@ fn caught(promise: Promise, words: &str, doctor: impl FnOnce(&mut History)) {
 fn an_honest_history_passes() {
     let found = check(&honest());
     assert!(found.is_empty(), "{found:#?}");
+}
+
+#[test]
+fn lists_of_only_the_runs_senders_are_compared_with_their_like_and_explain_only_the_fees() {
+    let mut history = honest();
+    (history.reports[1].is_filtered, history.reports[1].outcomes) = (true, Some(hash(9)));
+    (history.blocks[0].unlisted, history.closing.operator) = (1, history.closing.operator + 1);
+    assert!(check(&history).is_empty());
+    caught(P3, "agree", |h| {
+        h.reports.iter_mut().for_each(|report| report.is_filtered = true);
+        h.reports[1].outcomes = Some(hash(9));
+    });
 }
 
 #[test]

@@ -145,6 +145,9 @@ pub struct Block {
     pub number: u64,
     pub seen: Time,
     pub included: Vec<Inclusion>,
+    /// How many more it included, of senders that the run did not ask about.
+    #[serde(default)]
+    pub unlisted: usize,
     /// This run's transactions only.
     pub refused: Vec<(TxId, Option<Reason>)>,
     pub times: StageTimes,
@@ -182,6 +185,9 @@ pub struct BlockReport {
     pub hash: BlockHash,
     /// A digest of the outcomes that it listed, if it listed them.
     pub outcomes: Option<B256>,
+    /// Whether it listed only this run's senders. A node of release 0.5.0 lists all.
+    #[serde(default)]
+    pub is_filtered: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -30,8 +30,6 @@ pub struct Setting {
     /// The token that the run deployed, if any.
     pub unknown_token: Address,
     pub banks: Vec<String>,
-    /// The development wallet that is this run's wallet 0.
-    pub first_wallet: u32,
     /// The banks of the generators that play other shares of the workload.
     pub other_banks: Vec<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -89,6 +87,8 @@ pub struct History {
     pub wallets: Arc<Vec<Address>>,
     /// Each wallet's nonce before the run.
     pub nonces: Vec<u64>,
+    /// Which development wallet each of `wallets` is. It is empty if they are the first ones.
+    pub wallet_numbers: Arc<[u32]>,
     pub opening: Books,
     pub closing: Books,
     /// Read with `closing`, for each wallet that sent or was paid that token.
@@ -159,6 +159,12 @@ impl History {
 
     pub fn tx(&self, id: TxId) -> &Tx {
         &self.txs[id as usize]
+    }
+
+    /// The number of the development wallet that sends a transaction.
+    pub fn dev_wallet_of(&self, tx: TxId) -> u32 {
+        let sender = self.tx(tx).sender;
+        self.wallet_numbers.get(sender as usize).copied().unwrap_or(sender)
     }
 
     /// Each transaction's fate. Where blocks give it two, this is the first.

@@ -1,13 +1,19 @@
 //! Has each sealed block's refusals [recorded](kestrel_refusals) before a client can read them as final.
 
+use std::sync::Arc;
+
 use alloy_primitives::map::B256Map;
 use anyhow::Context;
 use kestrel_net::blocking;
 use kestrel_node::Node;
-use kestrel_protocol::{BlockHash, BlockHeader, Position, TxHash, undone::BlockLink};
-use kestrel_refusals::{
-    Entry, Recorder, Sealed, Stopped, THEN_POSTPONED, Ticket, archived, journal,
+use kestrel_protocol::{
+    BlockHash, BlockHeader, Position, TxHash,
+    undone::{BlockLink, FenceExpiries, as_reverted},
 };
+use kestrel_refusals::{
+    Entry, Expiry, Recorder, Sealed, Stopped, THEN_POSTPONED, Ticket, archived, journal,
+};
+use parking_lot::Mutex;
 
 use crate::{
     follow::turn::Proposed,
@@ -21,6 +27,7 @@ pub struct Refusals {
     recorder: Recorder,
     /// The blocks in flight that refuse anything.
     in_flight: B256Map<Ticket>,
+    fence: Arc<Mutex<Option<FenceExpiries>>>,
 }
 
 impl Refusals {
@@ -34,7 +41,8 @@ impl Refusals {
         let failed = format!("cannot use {}", folder.display());
         let opened = blocking(move || Recorder::open(folder, archive)).await;
         let (recorder, work) = opened.context(failed.clone())?;
-        Ok((Self { recorder, in_flight: B256Map::default() }, async { work.await.context(failed) }))
+        let (in_flight, fence) = (B256Map::default(), node.expiry_fence.clone());
+        Ok((Self { recorder, in_flight, fence }, async { work.await.context(failed) }))
     }
 
     pub(super) fn on_sealed(&mut self, live: &LiveBlock, proposed: Proposed) {
@@ -56,6 +64,22 @@ impl Refusals {
         self.in_flight.remove(&block);
     }
 
+    /// Blocks until these transactions may be shown as expired. It returns false if they may not, since
+    /// Harrowgate may have gathered the records of that history without this one.
+    pub(super) fn before_expired(
+        &self,
+        expiry @ Expiry { history, log_forced_s, .. }: Expiry,
+        refused: Vec<TxHash>,
+    ) -> Result<bool, Stopped> {
+        let is_open = || *self.fence.lock() <= Some(FenceExpiries { history, log_forced_s });
+        if !refused.is_empty() && is_open() {
+            let ticket = self.recorder.record(Entry { sealed: expiry.into(), refused });
+            self.recorder.wait_until_stored(ticket)?;
+        }
+        // A fence that comes after this is followed by a read that finds the entry.
+        Ok(is_open())
+    }
+
     /// Blocks until the block's refusals may be shown as final.
     pub(super) fn before_final(&mut self, live: &LiveBlock) -> Result<(), Stopped> {
         let ticket = self.in_flight.remove(&live.id().hash);
@@ -75,5 +99,7 @@ fn refused_by(live: &LiveBlock) -> Vec<TxHash> {
         !may_refuse_copy(refusal.reason) || live.standing(*index) != Standing::Repeat
     });
     let listed = block.manifest.amendment().into_iter().flat_map(|it| it.refused.iter().copied());
-    refusals.map(|(_, refusal)| refusal.tx.hash).chain(listed).collect()
+    let reverted = block.txs.iter().zip(&block.receipts).filter(|(_, receipt)| !receipt.success);
+    let reverted = reverted.map(|(tx, _)| as_reverted(tx.hash));
+    refusals.map(|(_, refusal)| refusal.tx.hash).chain(reverted).chain(listed).collect()
 }

@@ -9,8 +9,8 @@ use std::{
 
 use kestrel_chain::{Block, Event, Refusal, Tx};
 use kestrel_history::Times;
-use kestrel_protocol::{BlockHash, Fork, Position};
-use kestrel_refusals::Stopped;
+use kestrel_protocol::{BlockHash, Fork, Position, ledger::Heartbeat};
+use kestrel_refusals::{Expiry, Stopped};
 use kestrel_rpc_types::status::{Stage, Status};
 
 use crate::{
@@ -57,8 +57,6 @@ pub struct Tracker {
     undone: BTreeSet<Position>,
     /// The furthest that execution has ever got.
     furthest: Position,
-    /// Subscribers have heard of every transaction before this that has expired.
-    expired_to: Position,
     reviewed_at: Instant,
     /// What subscribers were last told.
     harrowgate_reachable: bool,
@@ -78,7 +76,6 @@ impl Tracker {
             withheld: Vec::new(),
             undone: BTreeSet::new(),
             furthest: Position(0),
-            expired_to: Position(0),
             reviewed_at: Instant::now(),
             harrowgate_reachable: true,
             moved_at: Instant::now(),
@@ -122,22 +119,30 @@ impl Tracker {
         }
         self.take_back(turn);
         turn.queued.iter().rev().for_each(|(tx, status)| self.queue(tx, *status));
-        self.expire(turn);
+        self.expire(turn)?;
         Ok(finalized)
     }
 
-    /// Moves the mark, and announces what it has passed. Timestamps rise with positions.
-    fn expire(&mut self, turn: &Turn) {
-        let Some((deadlines, _)) = turn.deadlines else { return };
-        let last = std::mem::replace(&mut self.view.deadlines, turn.deadlines);
-        if last == turn.deadlines {
-            return;
-        } else if last.is_some_and(|(last, _)| last.spared != deadlines.spared) {
-            self.expired_to = Position(0);
-        }
-        self.publish_view();
-        let (horizon, unseen) = (self.view.horizon(), self.expired_to..turn.reading.read_end);
-        self.expired_to = unseen.end;
+    /// Moves the mark, and records and announces what it has passed. Timestamps rise with positions.
+    fn expire(&mut self, turn: &Turn) -> Result<(), Stopped> {
+        // While the log is being recovered, Harrowgate gathers those records, and must miss none.
+        let Some(
+            heartbeat @ Heartbeat {
+                deadlines: Some(deadlines),
+                log_forced_s: Some(log_forced_s),
+                ..
+            },
+        ) = turn.heartbeat
+        else {
+            return Ok(());
+        };
+        let last = self.view.deadlines.replace((deadlines, heartbeat.time_ms));
+        let last_to = self.view.expired_to;
+        let is_same_span = last.is_some_and(|(last, _)| last.spared == deadlines.spared);
+        let from = if is_same_span { last_to } else { Position(0) };
+        let unseen = from..turn.reading.read_end;
+        self.view.expired_to = unseen.end;
+        let horizon = self.view.horizon();
         let read = |open: &OpenTx| {
             let expired = (horizon.report(open).status == Status::Expired).then(|| open.tx.clone());
             (open.tx.position, Some(open.tx.timestamp_ms) < deadlines.mark_ms, expired)
@@ -145,12 +150,27 @@ impl Tracker {
         let mut entries = self.txs.open.read_range(unseen, read).peekable();
         let passed = std::iter::from_fn(|| entries.next_if(|(_, is_passed, _)| *is_passed));
         let expired = Vec::from_iter(passed.filter_map(|(.., expired)| expired));
-        self.expired_to = entries.next().map_or(self.expired_to, |(position, ..)| position);
-        let mut wanted = self.watchers.wanted(Stage::Expired, expired.into_iter());
-        self.txs.vet(wanted.iter());
-        wanted.retain(|tx| self.txs.open.novelty(tx).is_some_and(Novelty::may_be_pushed));
+        let end = entries.next().map_or(self.view.expired_to, |(position, ..)| position);
+        self.view.expired_to = end;
+        if last == self.view.deadlines && end == from {
+            return Ok(());
+        }
+        // That forgets the copies of transactions that have run, which a restore must not refuse.
+        self.txs.vet(expired.iter());
+        let novel = expired.into_iter().filter_map(|tx| Some((self.txs.open.novelty(&tx)?, tx)));
+        let (head, novel) = (&self.view.head().block.header, Vec::from_iter(novel));
+        let (history, head) = (heartbeat.recovery(), (head.number, head.timestamp));
+        let hashes = novel.iter().map(|(_, tx)| tx.hash).collect();
+        if !self.refusals.before_expired(Expiry { log_forced_s, end, history, head }, hashes)? {
+            (self.view.deadlines, self.view.expired_to) = (last, last_to);
+            return Ok(());
+        }
+        self.publish_view();
+        let pushed = novel.into_iter().filter(|(it, _)| it.may_be_pushed()).map(|(_, tx)| tx);
+        let wanted = self.watchers.wanted(Stage::Expired, pushed);
         self.watchers
             .publish(Stage::Expired, wanted.iter().map(|tx| Change::new(tx, Status::Expired)));
+        Ok(())
     }
 
     fn set_refusing(&mut self, tx: &Arc<Tx>, refusal: Option<&Refusal>) {

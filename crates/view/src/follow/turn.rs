@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use alloy_primitives::map::{AddressMap, B256Map};
 use kestrel_chain::{Block, Chain, Event, PendingBlock, Step, Tx};
-use kestrel_protocol::{Position, deadline::Deadlines, ledger::Recovery};
+use kestrel_protocol::{
+    Position,
+    ledger::{Heartbeat, Recovery},
+};
 use kestrel_rpc_types::{mark::Mark, status::Status};
 
 use crate::health::Reading;
@@ -25,8 +28,8 @@ pub struct Turn {
     pub reading: Reading,
     /// Whether the chain has reached the two stores' ends as they were after this node started.
     pub has_caught_up: bool,
-    /// Those of the last heartbeat, with its time, if the events have brought the head as far as that.
-    pub deadlines: Option<(Deadlines, u64)>,
+    /// The last heartbeat, if the events have brought the head as far as that.
+    pub heartbeat: Option<Heartbeat>,
 }
 
 #[derive(Clone, Copy)]
@@ -77,8 +80,7 @@ impl Turns {
             is_at_rest: !chain.is_busy() && !chain.is_behind_ledger(),
             reading: read_pending_block(chain),
             has_caught_up,
-            deadlines: (chain.ledger().deadlines.filter(|_| !chain.is_behind_ledger()))
-                .map(|deadlines| (deadlines, chain.ledger().time_ms)),
+            heartbeat: (!chain.is_behind_ledger()).then(|| *chain.ledger()),
         }
     }
 }

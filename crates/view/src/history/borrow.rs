@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::backfill::PAGE_BYTES;
-use crate::read::blocks::Blocks;
+use crate::read::blocks::{Blocks, Borrowed};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const CALL_TIME: Duration = Duration::from_secs(10);
@@ -59,17 +59,17 @@ pub fn serve(net: &Net, history: Arc<History>) {
 
 /// Returns once the history has no gap, or checked parts cover it.
 pub async fn cover_gap(node: &Node, blocks: &Blocks) {
-    let (mut parts, mut covered_below) = (Vec::new(), 1);
+    let (mut parts, mut covered_below, mut from) = (Vec::new(), 1, u64::MAX);
     while blocks.history_gap().is_err() {
         let mut rest = covered_below.max(blocks.history.complete_below())..=blocks.started_from;
         let Some(first) = rest.find(|number| !blocks.history.contains(*number)) else {
             tracing::info!(parts = parts.len(), "this node can now tell that a hash is unknown");
-            blocks.borrowed.get_or_init(|| parts);
+            blocks.borrowed.get_or_init(|| Borrowed { parts, from });
             return;
         };
         let more = borrow_from(node, &blocks.history, first).await.unwrap_or_default();
         match more.last() {
-            Some(last) => covered_below = last.blocks.end,
+            Some(last) => (covered_below, from) = (last.blocks.end, from.min(first)),
             None => sleep(RETRY_AFTER).await,
         }
         parts.extend(more);

@@ -62,6 +62,7 @@ async fn attempt(node: &Node, parts: &Parts) -> Result<std::convert::Infallible>
     };
     let Stores { state, wallets, .. } = stores.clone();
     let newest = start.header.number;
+    stores.skip_wallets_to(first_within(node.wallet_index_retain, parts, newest)).await?;
     let (state_from, has_old_wallets) = stores.reach(newest).await?;
     parts.blocks.past.0.send_modify(|it| {
         *it = Recorded { state, wallets, newest, state_from, has_old_wallets, problem: None, ..*it }
@@ -71,6 +72,13 @@ async fn attempt(node: &Node, parts: &Parts) -> Result<std::convert::Infallible>
     let recorder = Recorder { node, parts, stores, taken: newest.into() };
     let following = recorder.follow(Feed::after(node, parts, start));
     Ok(tokio::try_join!(recorder.fill(), following, recorder.keep_up())?.1)
+}
+
+/// The first block that may be within `window` of block `last`.
+fn first_within(window: Option<Duration>, parts: &Parts, last: u64) -> u64 {
+    let interval_ms = parts.blocks.view().head().block.params.block_interval_ms;
+    let kept = window.map_or(u64::MAX, |it| it.as_millis() as u64 / interval_ms);
+    last.saturating_sub(kept).max(1)
 }
 
 struct Recorder<'a> {
@@ -96,9 +104,7 @@ impl Recorder<'_> {
     /// Returns once the stores lack no block that [`Self::follow`] will not bring.
     async fn fill(&self) -> Result<()> {
         let (blocks, start) = (&self.parts.blocks, self.taken.load(SeqCst));
-        let interval_ms = blocks.view().head().block.params.block_interval_ms;
-        let kept = self.window().map_or(u64::MAX, |it| it.as_millis() as u64 / interval_ms);
-        let window_start = start.saturating_sub(kept).max(1);
+        let window_start = first_within(self.window(), self.parts, start);
         let mut first = self.stores.first_lacking(window_start).await?;
         if first <= start {
             tracing::info!(first, last = start, "deriving blocks again, to record the past");
@@ -125,9 +131,12 @@ impl Recorder<'_> {
         loop {
             sleep(UPKEEP_INTERVAL).await;
             ensure!(self.stores.check().await, "a read found it damaged");
+            let now = self.parts.blocks.view().head().block.header.timestamp;
             if let Some(window) = self.window() {
-                let now = self.parts.blocks.view().head().block.header.timestamp;
                 self.stores.expire(now, window.as_secs()).await?;
+            }
+            if let Some(window) = self.node.wallet_index_retain {
+                self.stores.expire_wallets(now, window.as_secs()).await?;
             }
         }
     }

@@ -9,7 +9,8 @@ use kestrel_net::{CallError, blocking};
 use kestrel_node::{Node, set_aside::SetAside};
 use kestrel_protocol::{
     Amendment, TxHash,
-    undone::{ReadJournal, ReadStoredRefusals, StoredRefusals},
+    result::Outcome,
+    undone::{FenceExpiries, ReadJournal, ReadStoredRefusals, StoredRefusals, as_reverted},
 };
 use kestrel_refusals::journal;
 use parking_lot::Mutex;
@@ -28,6 +29,12 @@ const MOST_HASHES: usize = 2 * Amendment::MAX_REFUSED;
 type Job = Option<(ReadStoredRefusals, Option<StoredRefusals>)>;
 
 pub fn serve_undone_refusals(node: &Node) {
+    let fence = node.expiry_fence.clone();
+    node.net.handle(move |_, call: FenceExpiries| {
+        let mut fence = fence.lock();
+        *fence = (*fence).max(Some(call));
+        std::future::ready(Ok(()))
+    });
     let folder = node.data_dir.join(journal::FOLDER);
     node.net.handle(move |_, ReadJournal(least_id)| {
         let folder = folder.clone();
@@ -113,10 +120,12 @@ impl Copies {
                 refused.push(outcome.hash);
             }
         }
-        for outcomes in
-            files.outcomes(block, 0..if self.suspected.is_empty() { 0 } else { included })
-        {
-            self.certain.extend(outcomes?.iter().filter_map(|it| self.suspected.take(&it.hash)));
+        for outcomes in files.outcomes(block, 0..included) {
+            for Outcome { hash, ending, .. } in outcomes? {
+                self.certain.extend(self.suspected.take(&hash));
+                refused
+                    .extend(ending.executed().filter(|it| !it.success).map(|_| as_reverted(hash)));
+            }
         }
         Ok(refused)
     }

@@ -45,8 +45,7 @@ pub struct Blocks {
     pub start: Weak<Block>,
     pub views: watch::Sender<Arc<View>>,
     pub history: Arc<History>,
-    /// Parts of other nodes' indexes that have been checked to have every hash in this node's gap.
-    pub borrowed: OnceLock<Vec<Part>>,
+    pub borrowed: OnceLock<Borrowed>,
     /// What reads have found missing from that gap.
     pub asked: Asked,
     pub past: Past,
@@ -54,6 +53,13 @@ pub struct Blocks {
     pub workers: Workers,
     pub(super) archive_reads: Budget,
     pub(super) large_archive_reads: Budget,
+}
+
+/// Parts of other nodes' indexes that have been checked to have every hash in this node's gap.
+pub struct Borrowed {
+    pub parts: Vec<Part>,
+    /// This node has every outcome before this block, and a digest covers every one from it on.
+    pub from: u64,
 }
 
 /// The number that a tag names. `pending` has none, so ranges end at the head.
@@ -202,7 +208,9 @@ impl Blocks {
         let (gap, borrowed) = (self.history_gap(), self.borrowed.get());
         move || {
             let ask = |gap| self.ask_if_failed(Key::tx(hash), gap);
-            let Some(parts) = borrowed.filter(|_| gap.is_err()) else { return ask(gap) };
+            let Some(Borrowed { parts, .. }) = borrowed.filter(|_| gap.is_err()) else {
+                return ask(gap);
+            };
             match self.history.may_have(parts, hash, reach::current()) {
                 // Copies are removed as the gap closes.
                 Ok(true) | Err(HistoryError::Absent(_)) => ask(gap),

@@ -3,14 +3,21 @@
 //! The log takes any number of copies of a transaction, and execution may refuse a later one. Only
 //! the first outcome counts, and everything that a client is told about a hash starts here.
 
+use std::{cell::RefCell, collections::BTreeSet};
+
 use alloy_consensus::Transaction;
 use alloy_primitives::Address;
 use kestrel_chain::{AccountView, Block, PriceFloor, StateView, Tx};
-use kestrel_history::{Key, Match, Place};
+use kestrel_history::{HistoryError, Key, Match, Place};
 use kestrel_protocol::{Reason, TxHash, result::Outcome};
 use kestrel_rpc_types::{error::Result, status::Report};
 
-use crate::read::{horizon::Horizon, index::TxIndex, novelty::Novelty, open::OpenTx};
+use crate::{
+    history::asked::Missing,
+    read::{
+        blocks::Borrowed, horizon::Horizon, index::TxIndex, novelty::Novelty, open::OpenTx, reach,
+    },
+};
 
 /// Where the first copy of a transaction is.
 pub enum First {
@@ -87,8 +94,10 @@ impl TxIndex {
             return Ok(Some(First::Open(open)));
         }
         if let Some((place, may_be_repeat)) = self.stored(hash, 0)? {
-            gap.or_else(|gap| if may_be_repeat { Err(gap) } else { Ok(()) })?;
-            return Ok(Some(First::Stored(place)));
+            return Ok(Some(First::Stored(match gap {
+                Err(gap) if may_be_repeat => self.earliest_despite_gap(hash)?.ok_or(gap)?,
+                _ => place,
+            })));
         }
         let Some(open) = open else { return Ok(None) };
         if open.novelty == Novelty::Doubted {
@@ -96,6 +105,32 @@ impl TxIndex {
             self.open.mark_certain(&open.tx);
         }
         Ok(Some(First::Open(open)))
+    }
+
+    /// A hash's earliest outcome, if this node has as many as the borrowed index lists. Otherwise it has
+    /// the blocks of the others fetched.
+    fn earliest_despite_gap(&self, hash: TxHash) -> Result<Option<Place>> {
+        let (blocks, found) = (&self.blocks, RefCell::new(BTreeSet::<Place>::new()));
+        let Some(Borrowed { parts, from }) = blocks.borrowed.get() else { return Ok(None) };
+        blocks.find_outcome(Key::tx(hash), 0, |place, outcome| {
+            found.borrow_mut().extend((outcome.hash == hash).then_some(place));
+            Match::<()>::No
+        })?;
+        let listed = match blocks.history.outcomes_listed(parts, hash, reach::current()) {
+            // Copies are removed as the gap closes.
+            Err(HistoryError::Absent(_)) => return Ok(None),
+            listed => listed?,
+        };
+        let found = found.into_inner();
+        let is_lent = |at: &&Place| parts.iter().any(|part| part.blocks.contains(&at.number));
+        if found.first().is_some_and(|first| first.number < *from)
+            || found.iter().filter(is_lent).count() >= listed.len()
+        {
+            return Ok(found.first().copied());
+        }
+        let missing = listed.into_iter().filter(|number| !blocks.history.contains(*number));
+        missing.for_each(|number| blocks.asked.note(Missing::Block(number)));
+        Ok(None)
     }
 
     /// A hash's earliest outcome in the history, and whether a later copy could have ended so.

@@ -15,15 +15,16 @@ pub struct Horizon {
     pub head_number: u64,
     /// With Harrowgate's time in that heartbeat.
     pub deadlines: Option<(Deadlines, u64)>,
-    /// The head's end, if it has no cut-off. Nothing then records what it has postponed, so a restore
-    /// might run that.
-    pub untimed_end: Position,
+    /// The range of the log in which a restore could not undo an expiry. A head that has no cut-off lies
+    /// before it, since nothing records what that has postponed. Its end is as far as this node has
+    /// [recorded](kestrel_refusals::Expiry) them.
+    pub may_expire: (Position, Position),
 }
 
 impl Horizon {
     /// For a record that is its hash's first, and has no outcome at the head.
     pub fn has_expired(&self, position: Position, accepted_ms: u64) -> bool {
-        position >= self.untimed_end
+        (self.may_expire.0..self.may_expire.1).contains(&position)
             && self.deadlines.is_some_and(|(it, _)| it.has_expired(position, accepted_ms))
     }
 

@@ -12,7 +12,7 @@ use kestrel_protocol::{
     result::{Ending, Outcome},
     tx::decode,
 };
-use kestrel_rpc_types::error::Result;
+use kestrel_rpc_types::{error::Result, status::Status};
 
 use crate::read::{first::First, index::TxIndex, live_block::ending_of, open::OpenTx};
 
@@ -103,14 +103,18 @@ impl TxIndex {
         let (view, gap) = (self.blocks.view(), self.blocks.history_gap());
         let recent = (view.oldest_number()..=view.head_number()).filter_map(|n| view.finalized(n));
         let mut made = recent.chain(&view.in_flight).flat_map(|live| &live.block.legs);
-        if let Some(made) = made.find(|made| has_leg(&made.legs, id)) {
+        let horizon = view.horizon();
+        let is_live = |hash: &TxHash| {
+            self.open.read(*hash, |open| horizon.report(open).status) != Some(Status::Expired)
+        };
+        if let Some(made) = made.find(|made| has_leg(&made.legs, id) && is_live(&made.tx)) {
             return Ok(Some(made.tx));
         }
         // Harrowgate would not hold it now if it had been settled.
-        if pending.is_some() {
+        if pending.as_ref().is_some_and(is_live) {
             return Ok(pending);
         }
-        let open = self.open_asker(id)?;
+        let open = self.open_asker(id, is_live)?.or(pending);
         if let Some(hash) = self.settler_of(id)? {
             return Ok(Some(hash));
         }
@@ -152,8 +156,8 @@ impl TxIndex {
         Ok(reverted.flatten().or(Some(hash)))
     }
 
-    /// The open transaction that asks for `id`: the first that has no ending, or else the latest.
-    fn open_asker(&self, id: LegId) -> Result<Option<TxHash>> {
+    /// The open transaction that asks for `id`: the first that may still run, or else the latest.
+    fn open_asker(&self, id: LegId, is_live: impl Fn(&TxHash) -> bool) -> Result<Option<TxHash>> {
         let candidate = |open: &OpenTx| open.may_have_unlisted_legs().then(|| open.clone());
         let candidates: Vec<_> = self.open.read_all(candidate).flatten().collect();
         let mut askers = Vec::new();
@@ -161,7 +165,8 @@ impl TxIndex {
             if has_leg(&open.legs(self.blocks.chain_id), id)
                 && matches!(self.first(open.tx.hash)?, Some(First::Open(_)))
             {
-                askers.push((open.tx.position, open.ending().is_none(), open.tx.hash));
+                let is_waiting = open.ending().is_none() && is_live(&open.tx.hash);
+                askers.push((open.tx.position, is_waiting, open.tx.hash));
             }
         }
         askers.sort_unstable();

@@ -37,6 +37,7 @@ pub struct LiveBlock {
     pub outcome_lists: OnceLock<[Json; 2]>,
     /// Worked out on first use, which keeps it off the thread that drives the chain.
     layout: OnceLock<Layout>,
+    leg_count: OnceLock<usize>,
     /// By their indices, the outcomes that are not known to be their hash's first.
     standings: RwLock<BTreeMap<u32, Standing>>,
 }
@@ -77,6 +78,7 @@ impl LiveBlock {
             proved_at,
             outcome_lists: OnceLock::new(),
             layout: OnceLock::new(),
+            leg_count: OnceLock::new(),
             standings: RwLock::default(),
         })
     }
@@ -132,6 +134,16 @@ impl LiveBlock {
     /// The refusals that are known not to be. It is complete only once no [doubt](Self::doubts) is left.
     pub fn first_refusals(&self) -> impl Iterator<Item = &Refusal> {
         self.refusals().filter(|(_, it)| *it == Standing::First).map(|(refusal, _)| refusal)
+    }
+
+    /// Counted once, since a block may have 100,000 and the page asks for every block in flight.
+    pub fn leg_count(&self) -> usize {
+        *self.leg_count.get_or_init(|| self.block.legs.iter().map(|tx| tx.legs.len()).sum())
+    }
+
+    pub fn first_refusal_count(&self) -> usize {
+        self.block.refusals.len()
+            - self.standings.read().range(self.block.txs.len() as u32..).count()
     }
 
     pub fn outcome_count(&self) -> usize {

@@ -2,7 +2,8 @@
 //!
 //! Nearly all are, and most are never asked about before they are included, which proves it. So a
 //! record is checked only when a client is about to hear of it: against the head's state, which
-//! shows that most have no outcome, and then by its signature, unless this node admitted it.
+//! shows that most have no outcome, and then by its signature, unless this node admitted it or the
+//! log [vouches](crate::follow::vouching) for it.
 
 use std::sync::Arc;
 

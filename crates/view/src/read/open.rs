@@ -17,11 +17,7 @@ use std::{
 };
 
 use alloy_consensus::Transaction;
-use alloy_primitives::{
-    Address, B512, U256,
-    map::{DefaultHashBuilder, HashSet},
-};
-use dashmap::{DashMap, Entry};
+use alloy_primitives::{Address, B512, U256, map::HashSet};
 use kestrel_chain::{Block, Refusal, Tx, max_cost};
 use kestrel_crypto::{prefetch, prefetch_start};
 use kestrel_history::Place;
@@ -37,28 +33,32 @@ use crate::read::{
     live_block::{LiveBlock, Standing},
     novelty::Novelty,
     slots::Slots,
+    table::Table,
 };
 
-/// Enough that growing one shard never holds up the other threads for long.
-const SHARDS: usize = 256;
-/// How many entries early the processor is asked for a record.
-const PREFETCHED: usize = 16;
+/// So many cache misses are made to overlap. What they bring stays in the nearest cache.
+const PREFETCHED: usize = 32;
 
 pub struct OpenTxs {
     entries: Slots<OpenTx>,
-    /// It may also lead to an entry that has gone, until the next block is closed.
-    positions: DashMap<TxHash, Position, DefaultHashBuilder>,
-    senders: DashMap<Address, Sender, DefaultHashBuilder>,
+    /// By hash. A position comes here before its entry does, and leaves after it.
+    positions: Table<Unaligned>,
+    senders: Table<(Address, Sender)>,
     pub code_changes: CodeChanges,
+    /// The log's leader has checked the signatures from this position on.
+    checked_from: AtomicU64,
     count: AtomicU64,
     /// What all entries weigh beyond one each.
     extra_weight: AtomicU64,
 }
 
+/// A position that takes 12 bytes with its tag, and not 16.
+type Unaligned = [u8; 8];
+
 #[derive(Clone)]
 pub struct OpenTx {
     pub tx: Arc<Tx>,
-    /// The key that the log gives for its sender, unless this node has checked its signature.
+    /// The key that the log gives for its sender, unless this node or the log has checked its signature.
     unchecked_key: Option<Box<B512>>,
     pub novelty: Novelty,
     pub calls_gateway: bool,
@@ -113,10 +113,12 @@ impl OpenTx {
         self.unchecked_key.as_deref().filter(|_| self.novelty == Novelty::Presumed).copied()
     }
 
-    /// Asks the processor for its record and its logged key.
-    pub fn prefetch(&self) {
+    /// Asks the processor for all that its status needs.
+    fn prefetch(&self) {
         prefetch(&*self.tx);
         self.unchecked_key.as_deref().into_iter().for_each(prefetch);
+        let receipt = self.place.as_ref().and_then(|(it, at)| it.block.receipts.get(*at as usize));
+        receipt.inspect(|receipt| prefetch(&receipt.success));
     }
 
     /// Whether it is known to be its hash's first copy. Verifiers have checked the senders in a final block.
@@ -148,16 +150,27 @@ impl OpenTx {
     }
 }
 
+impl Default for OpenTxs {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
 impl OpenTxs {
-    pub(crate) fn new() -> Self {
+    pub fn new() -> Self {
         Self {
             entries: Slots::new(),
-            positions: DashMap::with_hasher_and_shard_amount(Default::default(), SHARDS),
-            senders: DashMap::with_hasher_and_shard_amount(Default::default(), SHARDS),
+            positions: Table::new(),
+            senders: Table::new(),
             code_changes: CodeChanges::default(),
+            checked_from: u64::MAX.into(),
             count: 0.into(),
             extra_weight: 0.into(),
         }
+    }
+
+    pub(crate) fn trust_senders_from(&self, position: Position) {
+        self.checked_from.store(position.0, Relaxed);
     }
 
     pub fn count(&self) -> usize {
@@ -172,10 +185,20 @@ impl OpenTxs {
         self.count() == 0
     }
 
+    /// Where a hash's entry may be. Very rarely there is more than one such place.
+    fn candidates(&self, hash: &TxHash) -> (Option<Position>, Vec<Position>) {
+        let tag = self.positions.tag(hash);
+        let shard = self.positions.read(tag);
+        let mut found = shard.values(tag).map(|at| Position(u64::from_le_bytes(*at)));
+        (found.next(), found.collect())
+    }
+
     /// Reads an entry. `read` holds a lock, so it must be brief.
     pub fn read<T>(&self, hash: TxHash, read: impl FnOnce(&OpenTx) -> T) -> Option<T> {
-        let position = *self.positions.get(&hash)?;
-        self.entries.read(position, read)
+        let ((first, others), mut read) = (self.candidates(&hash), Some(read));
+        let mut read_if_it =
+            |open: &OpenTx| read.take_if(|_| open.tx.hash == hash).map(|read| read(open));
+        first.into_iter().chain(others).find_map(|at| self.entries.read(at, &mut read_if_it)?)
     }
 
     /// [`Self::read`] for each hash, at a fraction of the cost.
@@ -184,8 +207,25 @@ impl OpenTxs {
         hashes: impl Iterator<Item = TxHash>,
         read: impl Fn(&OpenTx) -> Option<T>,
     ) -> Vec<Option<T>> {
-        let positions = hashes.map(|hash| self.positions.get(&hash).map(|at| *at));
-        self.entries.read_each(&Vec::from_iter(positions), read)
+        let hashes = Vec::from_iter(hashes);
+        let mut found = Vec::with_capacity(hashes.len());
+        for some in hashes.chunks(PREFETCHED) {
+            some.iter().for_each(|hash| self.positions.prefetch(hash));
+            let only_place = |hash| match self.candidates(hash) {
+                (first, others) if others.is_empty() => first,
+                _ => self.read(*hash, |open| open.tx.position),
+            };
+            let positions = Vec::from_iter(some.iter().map(only_place));
+            let read = |index: usize, it: &OpenTx| (it.tx.hash == some[index]).then(|| read(it))?;
+            found.extend(self.entries.read_each(&positions, OpenTx::prefetch, read));
+        }
+        found
+    }
+
+    /// Asks the processor for what a look at this hash and this sender needs.
+    pub fn prefetch(&self, tx: &Tx) {
+        self.positions.prefetch(&tx.hash);
+        self.senders.prefetch(&tx.sender);
     }
 
     pub fn read_all<T>(&self, read: impl Fn(&OpenTx) -> T) -> impl Iterator<Item = T> {
@@ -210,7 +250,8 @@ impl OpenTxs {
     }
 
     pub fn sender(&self, sender: Address) -> Option<Sender> {
-        self.senders.get(&sender).map(|entry| *entry)
+        let tag = self.senders.tag(&sender);
+        self.senders.read(tag).values(tag).find(|it| it.0 == sender).map(|it| it.1)
     }
 
     /// The nonce of a sender's latest transaction, unless that is being refused.
@@ -224,36 +265,38 @@ impl OpenTxs {
         &self,
         txs: impl Iterator<Item = (&'a Arc<Tx>, Option<&'a B512>)>,
     ) -> Vec<&'a Arc<Tx>> {
-        let (mut new, mut copies) = (Vec::new(), Vec::new());
-        // Each table has a pass of its own, in which its cache misses overlap.
-        let store = |new: &mut Vec<(&Arc<Tx>, Option<&B512>)>| {
-            let new = Vec::from_iter(new.drain(..).map(|(tx, key)| self.entry_for(tx, key)));
-            new.iter().for_each(|(entry, cost_bits)| self.count_in(&entry.tx, *cost_bits));
+        let (mut new, mut copies) = (Vec::with_capacity(PREFETCHED), Vec::new());
+        let store = |new: &mut Vec<OpenTx>| {
             self.count.fetch_add(new.len() as u64, Relaxed);
-            self.entries.insert_all(new.into_iter().map(|(entry, _)| (entry.tx.position, entry)));
+            self.entries.insert_all(new.drain(..).map(|entry| (entry.tx.position, entry)));
         };
-        for (tx, key) in txs {
-            if let Entry::Vacant(vacant) = self.positions.entry(tx.hash) {
-                vacant.insert(tx.position);
+        for some in Vec::from_iter(txs).chunks(PREFETCHED) {
+            for (tx, _) in some {
+                self.prefetch(tx);
                 prefetch_start(&tx.raw);
-                new.push((tx, key));
-                continue;
+            }
+            for &(tx, key) in some {
+                let other = self.candidates(&tx.hash).0.and_then(|_| {
+                    store(&mut new);
+                    self.read(tx.hash, Clone::clone)
+                });
+                // Two records that share a hash and differ cannot both be true, and a forged one gives way.
+                let stands =
+                    |it: &OpenTx| it.is_copy_of(tx.sender, &tx.raw) || it.tx.is_authentic();
+                if other.as_ref().is_some_and(stands) {
+                    copies.push(tx);
+                    continue;
+                }
+                let (entry, cost_bits) = self.entry_for(tx, key);
+                self.count_in(tx, cost_bits);
+                new.push(entry);
+                if let Some(forged) = other {
+                    store(&mut new);
+                    self.remove(&forged.tx);
+                }
             }
             store(&mut new);
-            // Two records that share a hash and differ cannot both be true, and a forged one gives way.
-            let other = self.read(tx.hash, Clone::clone);
-            if other
-                .as_ref()
-                .is_some_and(|it| it.is_copy_of(tx.sender, &tx.raw) || it.tx.is_authentic())
-            {
-                copies.push(tx);
-                continue;
-            }
-            store(&mut vec![(tx, key)]);
-            self.positions.insert(tx.hash, tx.position);
-            other.inspect(|forged| _ = self.remove(&forged.tx));
         }
-        store(&mut new);
         copies
     }
 
@@ -262,10 +305,12 @@ impl OpenTxs {
         let envelope = tx.envelope();
         envelope.iter().for_each(|envelope| self.code_changes.note(tx, envelope));
         let cost_bits = envelope.as_ref().map_or(0, |it| max_cost(it).bit_len() as u16);
+        // The log takes bytes that do not decode under any sender.
+        let is_checked = envelope.is_some() && tx.position.0 >= self.checked_from.load(Relaxed);
         let calls_gateway = envelope.is_some_and(|it| it.to() == Some(gateway::ADDRESS));
         let (tx, novelty) = (tx.clone(), Novelty::Unchecked);
         let (was_queued, refusing, result, place) = Default::default();
-        let unchecked_key = key.copied().map(Box::new);
+        let unchecked_key = key.filter(|_| !is_checked).copied().map(Box::new);
         let entry = OpenTx {
             tx,
             unchecked_key,
@@ -279,10 +324,11 @@ impl OpenTxs {
         (entry, cost_bits)
     }
 
-    /// Counts a record against its sender.
+    /// Lists a record under its hash, and counts it against its sender.
     fn count_in(&self, tx: &Tx, cost_bits: u16) {
-        let mut sender = self.senders.entry(tx.sender).or_default();
-        *sender = Sender {
+        let tag = self.positions.tag(&tx.hash);
+        self.positions.write(tag).insert(tag, tx.position.0.to_le_bytes());
+        let with_it = |sender: Sender| Sender {
             open: sender.open + weight(tx),
             latest: sender.latest.max(tx.position),
             top_nonce: sender.top_nonce.max(tx.nonce),
@@ -290,6 +336,12 @@ impl OpenTxs {
                 || (sender.open > 0 && tx.nonce <= sender.top_nonce),
             cost_bits: sender.cost_bits.max(cost_bits),
         };
+        let tag = self.senders.tag(&tx.sender);
+        let mut shard = self.senders.write(tag);
+        match shard.find_mut(tag, |it| it.0 == tx.sender) {
+            Some((_, sender)) => *sender = with_it(*sender),
+            None => shard.insert(tag, (tx.sender, with_it(Sender::default()))),
+        }
         if let extra @ 1.. = weight(tx) - 1 {
             self.extra_weight.fetch_add(extra.into(), Relaxed);
         }
@@ -405,23 +457,33 @@ impl OpenTxs {
         for closed in self.entries.take_before(end, |at| queued.contains(&at)) {
             self.discount(&closed);
         }
-        // One pass over the whole table costs less than finding each hash in it.
-        self.positions.retain(|_, at| *at >= end || queued.contains(at));
         self.code_changes.retain(|tx| tx.position >= end || queued.contains(&tx.position));
     }
 
     fn discount(&self, closed: &[OpenTx]) {
-        for (index, OpenTx { tx, .. }) in closed.iter().enumerate() {
-            closed.get(index + PREFETCHED).inspect(|soon| prefetch(&*soon.tx));
-            if let extra @ 1.. = weight(tx) - 1 {
-                self.extra_weight.fetch_sub(extra.into(), Relaxed);
-            }
-            self.senders.remove_if_mut(&tx.sender, |_, sender| {
-                sender.open -= weight(tx);
-                sender.open == 0
-            });
+        let mut later = closed.chunks(PREFETCHED).skip(1);
+        for some in closed.chunks(PREFETCHED) {
+            some.iter().for_each(|open| self.prefetch(&open.tx));
+            later.next().into_iter().flatten().for_each(|open| prefetch(&*open.tx));
+            some.iter().for_each(|open| self.count_out(&open.tx));
         }
         self.count.fetch_sub(closed.len() as u64, Relaxed);
+    }
+
+    fn count_out(&self, tx: &Tx) {
+        let tag = self.positions.tag(&tx.hash);
+        self.positions.write(tag).remove(tag, |at| *at == tx.position.0.to_le_bytes());
+        let (tag, is_it) = (self.senders.tag(&tx.sender), |it: &(Address, _)| it.0 == tx.sender);
+        let mut shard = self.senders.write(tag);
+        if let Some((_, sender)) = shard.find_mut(tag, is_it) {
+            sender.open -= weight(tx);
+            if sender.open == 0 {
+                shard.remove(tag, is_it);
+            }
+        }
+        if let extra @ 1.. = weight(tx) - 1 {
+            self.extra_weight.fetch_sub(extra.into(), Relaxed);
+        }
     }
 }
 

@@ -12,6 +12,7 @@ const CHUNK: u64 = 8_192;
 
 type Chunk<T> = RwLock<Vec<Option<T>>>;
 
+/// Whoever holds a chunk's lock never waits for the map's.
 pub struct Slots<T>(RwLock<BTreeMap<u64, Arc<Chunk<T>>>>);
 
 impl<T> Slots<T> {
@@ -27,17 +28,25 @@ impl<T> Slots<T> {
         self.chunk(at)?.read()[(at.0 % CHUNK) as usize].as_ref().map(read)
     }
 
-    /// [`Self::read`] for each position. All are fetched first, so that their cache misses overlap.
+    /// [`Self::read`] for each position, with its index. All values are fetched first, and then whatever
+    /// `prefetch_more` asks for, so that their cache misses overlap.
     pub fn read_each<R>(
         &self,
         positions: &[Option<Position>],
-        read: impl Fn(&T) -> Option<R>,
+        prefetch_more: impl Fn(&T),
+        read: impl Fn(usize, &T) -> Option<R>,
     ) -> Vec<Option<R>> {
-        let place = |at: Position| Some((self.chunk(at)?, (at.0 % CHUNK) as usize));
+        let chunks = self.0.read();
+        let place = |at: Position| Some((chunks.get(&(at.0 / CHUNK))?, (at.0 % CHUNK) as usize));
         let places = Vec::from_iter(positions.iter().map(|at| at.and_then(place)));
-        places.iter().flatten().for_each(|(chunk, index)| prefetch(&chunk.read()[*index]));
-        let read = |(chunk, index): (Arc<Chunk<T>>, usize)| read(chunk.read()[index].as_ref()?);
-        places.into_iter().map(|place| place.and_then(read)).collect()
+        places.iter().flatten().for_each(|(chunk, at)| prefetch(&chunk.read()[*at]));
+        for (chunk, at) in places.iter().flatten() {
+            chunk.read()[*at].iter().for_each(&prefetch_more);
+        }
+        let read = |index: usize| {
+            places[index].and_then(|(chunk, at)| read(index, chunk.read()[at].as_ref()?))
+        };
+        (0..places.len()).map(read).collect()
     }
 
     /// Reads every value, holding one chunk's lock at a time.
@@ -99,7 +108,9 @@ impl<T> Slots<T> {
             let taken =
                 slots.iter_mut().zip(positions).filter_map(|(it, at)| it.take_if(|_| !stays(at)));
             let taken = taken.collect();
-            if (number + 1) * CHUNK <= end.0 && slots.iter().all(Option::is_none) {
+            let is_spent = (number + 1) * CHUNK <= end.0 && slots.iter().all(Option::is_none);
+            drop(slots);
+            if is_spent {
                 self.0.write().remove(&number);
             }
             taken
@@ -144,7 +155,7 @@ mod tests {
         );
 
         let asked = [Some(stays), None, Some(Position(3)), Some(stays.next()), Some(end)];
-        let found = slots.read_each(&asked, |it| Some(*it));
+        let found = slots.read_each(&asked, |_| (), |_, it| Some(*it));
         assert_eq!(found, [Some(stays.0), None, None, None, Some(end.0)]);
 
         let mut seen = Vec::new();

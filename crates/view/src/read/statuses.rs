@@ -111,11 +111,7 @@ impl Statuses {
     ) -> Vec<Result<Option<Report>>> {
         let (horizon, reachable) = (self.txs.blocks.horizon(), self.sync.harrowgate_reachable());
         let at_once = |open: &OpenTx| {
-            if !open.is_first(horizon.head_number) {
-                // Its signature is about to be checked.
-                open.prefetch();
-                return None;
-            }
+            open.is_first(horizon.head_number).then_some(())?;
             let report = horizon.report(open).reported(reachable);
             (report.status != Status::Accepted || !self.may_be_queued(open)).then_some(report)
         };

@@ -3,7 +3,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use kestrel_protocol::{BlockHash, deadline::Deadlines};
+use kestrel_protocol::{BlockHash, Position, deadline::Deadlines};
 use kestrel_rpc_types::limits::{RECENT_BLOCKS, RECENT_BLOCKS_MIN, RECENT_BYTES};
 
 use crate::read::{horizon::Horizon, live_block::LiveBlock};
@@ -17,11 +17,18 @@ pub struct View {
     pub in_flight: VecDeque<Arc<LiveBlock>>,
     /// Those of the last heartbeat that was not past the head, with its time.
     pub deadlines: Option<(Deadlines, u64)>,
+    /// Whatever they have expired before this is on record.
+    pub expired_to: Position,
 }
 
 impl View {
     pub fn new(head: Arc<LiveBlock>) -> Self {
-        Self { recent: [head].into(), in_flight: VecDeque::new(), deadlines: None }
+        Self {
+            recent: [head].into(),
+            in_flight: VecDeque::new(),
+            deadlines: None,
+            expired_to: Position(0),
+        }
     }
 
     pub fn head(&self) -> &Arc<LiveBlock> {
@@ -36,7 +43,11 @@ impl View {
         let manifest = &self.head().block.manifest;
         let is_timed = manifest.v2().is_some_and(|it| it.cutoff.is_some());
         let untimed_end = if is_timed { Default::default() } else { manifest.end() };
-        Horizon { head_number: self.head_number(), deadlines: self.deadlines, untimed_end }
+        Horizon {
+            head_number: self.head_number(),
+            deadlines: self.deadlines,
+            may_expire: (untimed_end, self.expired_to),
+        }
     }
 
     pub fn tip(&self) -> &Arc<LiveBlock> {

@@ -146,6 +146,19 @@ fn new_payments_succeed_one_proof_after_every_prover_returns() {
     assert_eq!((payers.expired(&stalled), payers.expired(&fresh)), (stalled.len(), 0));
 }
 
+/// The open block misses first, since its cut-off stands for its age, and the ended ones follow.
+#[test]
+fn one_outage_of_the_builders_is_not_taken_for_slow_proofs() {
+    let mut payers = Payers::within(40_000);
+    payers.pay_for(20_000);
+    let grace_ms = |it: &Payers| it.world.ledger.machine.deadlines().unwrap().grace_ms;
+    let usual_ms = grace_ms(&payers);
+    ["builder-0", "builder-1"].into_iter().for_each(|name| kill(&mut payers.world, name));
+    payers.pay_for(60_000);
+    assert!(payers.misses() > 1);
+    assert_eq!(grace_ms(&payers), usual_ms);
+}
+
 /// The call is heavy only after a withdrawal, whose allocation the restore undoes.
 #[test]
 fn a_call_that_the_last_lost_block_had_deferred_stays_expired_after_a_restore() {

@@ -21,6 +21,11 @@ pub struct History {
 impl History {
     /// Has about `txs` transactions between each two of `cuts`.
     pub fn new(seed: u64, cuts: usize, txs: usize) -> Self {
+        Self::in_batches(seed, cuts, txs, 1)
+    }
+
+    /// About `batch` records in a row share a timestamp, as those of a busy log do.
+    pub fn in_batches(seed: u64, cuts: usize, txs: usize, batch: u32) -> Self {
         let mut senders = Collisions::new(seed);
         let (genesis, funded) = senders.genesis();
         let head = Arc::new(genesis_block(&genesis, &funded).unwrap());
@@ -35,7 +40,10 @@ impl History {
                     _ => drop(chain.send(senders.next_tx(&pending))),
                 }
                 let last_ms = next_cut_ms(&chain.params, chain.log.now_ms) - 1;
-                chain.log.now_ms = last_ms.min(chain.log.now_ms + senders.rng.random_range(0..20));
+                if batch == 1 || senders.rng.random_ratio(1, batch) {
+                    let passed_ms = senders.rng.random_range(0..20 * u64::from(batch));
+                    chain.log.now_ms = last_ms.min(chain.log.now_ms + passed_ms);
+                }
                 chain.fill(&mut pending);
                 while pending.has_ended() {
                     let listed = pending.entries().iter();

@@ -43,6 +43,13 @@ macro_rules! unrolled {
     };
 }
 
+/// A copy that is made limb by limb. The compiler calls `memcpy` for a whole number, and once a number
+/// has been in memory for a call, it does so at every move.
+#[inline(always)]
+fn copied(&[a, b, c, d, e, f, g, h, i]: &Vectors) -> Vectors {
+    [a, b, c, d, e, f, g, h, i]
+}
+
 #[inline(always)]
 fn narrow(number: &Limbs) -> [u32; LIMBS] {
     let mut limbs = [0; LIMBS];
@@ -131,6 +138,28 @@ impl Avx2 {
             });
         });
         self.reduced(columns)
+    }
+
+    /// One copy of this and of squaring fits the processor's cache of instructions. A dozen would not.
+    #[inline(never)]
+    fn multiply(self, a: &Vectors, b: &Vectors) -> Vectors {
+        self.run(
+            #[inline(always)]
+            || {
+                self.joined(
+                    self.multiply_even(a, b),
+                    self.multiply_even(&self.odd(a), &self.odd(b)),
+                )
+            },
+        )
+    }
+
+    #[inline(never)]
+    fn square(self, a: &Vectors) -> Vectors {
+        self.run(
+            #[inline(always)]
+            || self.joined(self.square_even(a), self.square_even(&self.odd(a))),
+        )
     }
 
     /// The odd lanes, in the places of the even ones.
@@ -241,17 +270,15 @@ impl Simd for Avx2 {
         let bits = cast([1u32, 2, 4, 8, 16, 32, 64, 128]);
         let own = self.avx._mm256_and_si256(cast([u32::from(lanes); LANES]), bits);
         let mask = self.avx._mm256_cmpeq_epi32(own, bits);
-        for (limb, other) in unset.iter_mut().zip(set) {
-            *limb = self.avx._mm256_blendv_epi8(*limb, other, mask);
-        }
+        unrolled!(at in [0 1 2 3 4 5 6 7 8] {
+            unset[at] = self.avx._mm256_blendv_epi8(unset[at], set[at], mask);
+        });
         unset
     }
 
     #[inline(always)]
     fn add(self, mut a: Vectors, b: Vectors) -> Vectors {
-        for (limb, other) in a.iter_mut().zip(b) {
-            *limb = self.avx._mm256_add_epi32(*limb, other);
-        }
+        unrolled!(at in [0 1 2 3 4 5 6 7 8] { a[at] = self.avx._mm256_add_epi32(a[at], b[at]) });
         a
     }
 
@@ -278,26 +305,14 @@ impl Simd for Avx2 {
         limbs
     }
 
-    /// One copy of this and of squaring fits the processor's cache of instructions. A dozen would not.
-    #[inline(never)]
+    #[inline(always)]
     fn times(self, a: &Vectors, b: &Vectors) -> Vectors {
-        self.run(
-            #[inline(always)]
-            || {
-                self.joined(
-                    self.multiply_even(a, b),
-                    self.multiply_even(&self.odd(a), &self.odd(b)),
-                )
-            },
-        )
+        copied(&self.multiply(&copied(a), &copied(b)))
     }
 
-    #[inline(never)]
+    #[inline(always)]
     fn times_itself(self, a: &Vectors) -> Vectors {
-        self.run(
-            #[inline(always)]
-            || self.joined(self.square_even(a), self.square_even(&self.odd(a))),
-        )
+        copied(&self.square(&copied(a)))
     }
 
     #[inline(always)]

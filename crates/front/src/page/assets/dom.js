@@ -1,5 +1,7 @@
 // Building elements and wording numbers. A string only ever becomes a text node or an attribute.
 
+import { site } from "./site.js";
+
 /** @typedef {Node | string} Child */
 /** @typedef {Record<string, string | number>} Attributes */
 
@@ -54,9 +56,10 @@ export const clock = (unixMs) =>
 /** @param {string} hash */
 export const short = (hash) => `${hash.slice(0, 8)}…${hash.slice(-4)}`;
 
-/** Exact decimal coins. @param {string} quantity */
+/** An exact decimal amount, with its currency. @param {string} quantity */
 export function coins(quantity) {
   const digits = BigInt(quantity).toString().padStart(19, "0");
   const fraction = digits.slice(-18).replace(/0+$/, "");
-  return BigInt(digits.slice(0, -18)).toLocaleString("en") + (fraction && `.${fraction}`);
+  const whole = BigInt(digits.slice(0, -18)).toLocaleString("en");
+  return `${whole}${fraction && `.${fraction}`} ${site.currency ?? "coins"}`;
 }

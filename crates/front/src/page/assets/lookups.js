@@ -1,7 +1,7 @@
 // A block or a wallet, as it is when it is looked up.
 
 import { clock, coins, count, empty, html, short, show } from "./dom.js";
-import { call } from "./node.js";
+import { call, refusedBy } from "./node.js";
 import { cannotTell, code, factList, frame, link } from "./result.js";
 
 /** @import { Child } from "./dom.js" */
@@ -29,15 +29,37 @@ function drawBlock({ number, hash, parentHash, timestamp, gasUsed, transactions 
     ["Parent", Number(number) > 0 ? link(parentHash) : "None"],
     ["Gas used", count(gasUsed)],
   ]);
-  let shown = 0;
-  const list = pagedTable(`${count(transactions.length)} included`, ["Index", "Hash"], async () => {
-    const rows = transactions
-      .slice(shown, shown + PAGE_ROWS)
-      .map((it) => [count(shown++), link(it)]);
-    return { rows, hasMore: shown < transactions.length };
-  });
-  frame("finalized", [title, html("span", { class: "badge" }, "finalized")], [facts, list]);
+  const included = pagedTable(
+    `${count(transactions.length)} included`,
+    ["Index", "Hash"],
+    pagesOf(
+      async () => transactions,
+      (it, index) => [count(index), link(it)],
+    ),
+  );
+  const refused = pagedTable(
+    "Refused",
+    ["Hash", "Reason"],
+    pagesOf(
+      async () => (Number(number) > 0 ? refusedBy(number) : []),
+      (it) => [shortLink(it.hash), code(it.reason)],
+    ),
+  );
+  const badge = html("span", { class: "badge" }, "finalized");
+  frame("finalized", [title, badge], [facts, included, refused]);
   show("story-news", `${title} finalized`);
+}
+
+/** @template T @param {() => Promise<T[]>} load @param {(item: T, index: number) => Child[]} row */
+function pagesOf(load, row) {
+  /** @type {T[] | undefined} */
+  let items;
+  let shown = 0;
+  return async () => {
+    items ??= await load();
+    const rows = items.slice(shown, shown + PAGE_ROWS).map((it) => row(it, shown++));
+    return { rows, hasMore: shown < items.length };
+  };
 }
 
 /** Whether an address in mixed case fails EIP-55. @param {string} digits */
@@ -61,58 +83,68 @@ export async function lookUpWallet(address) {
   const title = bytecode === "0x" || delegate ? "Wallet" : "Contract";
   const facts = factList([
     ["Address", code(address)],
-    ["Balance", `${coins(balance)} coins, at `, blockLink(head, "block ")],
+    ["Balance", `${coins(balance)}, at `, blockLink(head, "block ")],
     ["Nonce", count(nonce)],
     ["Code", delegate ? link(`0x${delegate}`) : `${count(bytecode.length / 2 - 1)} bytes`],
   ]);
   return () => {
     frame("", [title], [facts, transfersOf(address), transactionsOf(address)]);
-    show("story-news", `${title} with ${coins(balance)} coins`);
+    show("story-news", `${title} with ${coins(balance)}`);
   };
 }
 
 /** @param {string} address */
 function transfersOf(address) {
   /** @param {Transfer} transfer */
-  const row = ({ blockNumber, transactionHash, from, to, amount, token }) => [
+  const row = async ({ blockNumber, transactionHash, from, to, amount, token }) => [
+    await timeOf(blockNumber),
     blockLink(blockNumber),
     shortLink(transactionHash),
     from === to ? "To itself" : to === address ? "In" : "Out",
     shortLink(to === address ? from : to),
     token
       ? html("span", {}, `${BigInt(amount).toLocaleString("en")} units of `, shortLink(token))
-      : `${coins(amount)} coins`,
+      : coins(amount),
   ];
   const query = newestFirst({ address });
-  const headings = ["Block", "Transaction", "Direction", "Other party", "Amount"];
+  const headings = ["Time", "Block", "Transaction", "Direction", "Other party", "Amount"];
   return pagedTable("Transfers, newest first", headings, async () => {
     const { transfers, cursor } = await call("kestrel_getTransfers", query);
+    const rows = await Promise.all(transfers.map(row));
     query.cursor = cursor;
-    return { rows: transfers.map(row), hasMore: cursor !== null };
+    return { rows, hasMore: cursor !== null };
   });
 }
 
 /** @param {string} sender */
 function transactionsOf(sender) {
   /** @param {Sent} sent */
-  const row = ({ blockNumber, hash, nonce, result, reason, fee }) => [
+  const row = async ({ blockNumber, hash, nonce, result, reason, fee }) => [
+    await timeOf(blockNumber),
     blockLink(blockNumber),
     shortLink(hash),
     count(nonce),
     result ?? `refused (${reason})`,
-    `${coins(fee)} coins`,
+    coins(fee),
   ];
   const query = newestFirst({ sender });
-  const headings = ["Block", "Transaction", "Nonce", "Outcome", "Fee"];
+  const headings = ["Time", "Block", "Transaction", "Nonce", "Outcome", "Fee"];
   return pagedTable("Transactions that have ended, newest first", headings, async () => {
     const { transactions, cursor } = await call("kestrel_getTransactionsBySender", query);
+    const rows = await Promise.all(transactions.map(row));
     query.cursor = cursor;
-    return { rows: transactions.map(row), hasMore: cursor !== null };
+    return { rows, hasMore: cursor !== null };
   });
 }
 
 /** @param {object} wallet @returns {Record<string, unknown>} */
 const newestFirst = (wallet) => ({ limit: PAGE_ROWS, newestFirst: true, ...wallet });
+
+/** @param {string} number */
+async function timeOf(number) {
+  const header = await call("eth_getHeaderByNumber", number);
+  return header ? clock(1000 * Number(header.timestamp)) : "Unknown";
+}
 
 /** @param {string} number */
 const blockLink = (number, prefix = "") => link(`${BigInt(number)}`, prefix + count(number));

@@ -2,8 +2,9 @@
 
 import { latencyChart, pipelineChart } from "./charts.js";
 import { byId, show } from "./dom.js";
-import { call, reasonOf, setback } from "./node.js";
+import { Denied, call, hasToken, isReady, reasonOf, setback, useToken } from "./node.js";
 import { figures, nodes, refusals, rewinds, verdict } from "./panels.js";
+import { site } from "./site.js";
 import { close, follow } from "./story.js";
 
 const POLL_MS = 500;
@@ -28,7 +29,8 @@ async function draw() {
     call("kestrel_getOverview"),
   ]);
   announce(...verdict(pipeline, overview));
-  show("identity", `Chain ${overview.chainId}, as ${overview.node} sees it`);
+  const through = site.name === overview.node ? "" : `, through ${site.name}`;
+  show("identity", `Chain ${overview.chainId}, as ${overview.node} sees it${through}`);
   show(
     "setback",
     setback() && `${setback()} What was final just before that may have been undone.`,
@@ -41,17 +43,31 @@ async function draw() {
   show("rewinds", rewinds(overview.timeline));
 }
 
+/** All that a private chain shows to anybody but an auditor. @param {Denied} why */
+async function lock(why) {
+  document.body.className = "locked";
+  show("identity");
+  show("token-problem", hasToken() ? why.message : "");
+  if (await isReady()) announce("Up", "good", "This chain is private.");
+  else announce("Not ready", "warn", "This chain is private. Try another rpc node.");
+}
+
 async function poll() {
   try {
-    if (!document.hidden) await draw();
-    document.body.classList.remove("stale");
+    if (!document.hidden) {
+      await draw();
+      document.body.className = "";
+    }
   } catch (error) {
-    document.body.classList.add("stale");
-    announce(
-      "No answer",
-      "warn",
-      `What follows is out of date. Try another rpc node. (${reasonOf(error)})`,
-    );
+    if (error instanceof Denied) await lock(error);
+    else {
+      document.body.classList.add("stale");
+      announce(
+        "No answer",
+        "warn",
+        `What follows is out of date. Try another rpc node. (${reasonOf(error)})`,
+      );
+    }
   }
   setTimeout(poll, POLL_MS);
 }
@@ -71,6 +87,11 @@ byId("search").addEventListener("submit", (event) => {
   event.preventDefault();
   history.pushState(null, "", `#${encodeURIComponent(query.value.trim())}`);
   void follow(query.value.trim());
+});
+byId("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  useToken(/** @type {HTMLInputElement} */ (byId("token")).value);
+  location.reload();
 });
 byId("story").addEventListener("click", (event) => {
   if (!(event.target instanceof Element && event.target.matches(".close"))) return;

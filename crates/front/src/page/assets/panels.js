@@ -25,6 +25,7 @@ const ROLES = {
 };
 const BEHIND = "This node lacks blocks that Harrowgate has committed. Try another rpc node.";
 const ALONE = "This node reaches no other, so it cannot tell whether the chain is running.";
+const NO_COMMIT = "This node has seen no commit since it started.";
 const WINDOW_MS = 10_000;
 const NAMES_SHOWN = 8;
 const REWINDS_SHOWN = 6;
@@ -53,7 +54,8 @@ export function verdict(pipeline, overview) {
 /** @param {Pipeline} pipeline @param {Overview} overview @returns {Verdict} */
 function progress(pipeline, overview) {
   const { health, isBehind } = overview;
-  let cause = `Waiting for ${health?.missing.join("; ") || CAUSES[pipeline.waitingFor]}`;
+  const awaited = overview.waitingFor ?? pipeline.waitingFor;
+  let cause = `Waiting for ${CAUSES[awaited] ?? awaited}`;
   const unheard = GROUPS[pipeline.waitingFor];
   if (!unheard || roundsOf !== overview.node) roundAfterSilence = undefined;
   roundsOf = overview.node;
@@ -65,6 +67,7 @@ function progress(pipeline, overview) {
   if (isBehind) cause += `. ${BEHIND}`;
   if (pipeline.stalled || health?.missing.length) return ["Stalled", "bad", cause];
   if (!health) return ["Checking", "warn", "This node is asking the others how they are."];
+  if (pipeline.checking) return ["Checking", "warn", `${NO_COMMIT} ${cause}`];
   if (health.stoodInFor.length) cause += `. Deputies stand in for ${health.stoodInFor.join(", ")}`;
   return pipeline.busy
     ? ["Busy", "warn", `Turning sends away. ${cause}`]

@@ -13,6 +13,8 @@ const POLL_MS = 500;
 const SLOW_POLL_MS = 2000;
 const NOT_FOUND =
   "The log has no transaction with this hash, no leg with this ID is known, and no finalized block has it. A contract's call that reverted leaves no trace of its legs.";
+const WHAT_TO_TRY =
+  "Check the digits, or search for the wallet's address. A send that was rejected is kept nowhere, so look at the error that its wallet got. A withdrawal is found by its ID, and not by its reference. A deposit appears once it is claimed, and until then only its bank can show it.";
 const USAGE =
   "A hash or an ID is 0x and 64 hex digits, an address is 0x and 40, and a block's number is decimal.";
 const NO_BLOCK = "No block with this number is finalized, as far as this node has heard.";
@@ -82,7 +84,7 @@ export function close() {
 }
 
 const notFound = () =>
-  setback() ? `${NOT_FOUND} ${setback()} That may have undone it.` : NOT_FOUND;
+  [NOT_FOUND, setback() && `${setback()} That may have undone it.`, WHAT_TO_TRY].join(" ");
 
 /** @param {number} ms */
 const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
@@ -142,10 +144,10 @@ function steps(story) {
     acceptedAt ? time(acceptedAt) : "Time not kept",
     true,
   );
-  const [proved, committed] = [
-    "Block proved",
-    status.reason || status.status === "expired" ? "Refusal made final" : "Committed by Harrowgate",
-  ];
+  const isRefused = status.reason || status.status === "expired";
+  const failure = isRefused ? "Refusal" : story.reverted && status.status !== "unknown" && "Revert";
+  const proved = "Block proved";
+  const committed = failure ? `${failure} made final` : "Committed by Harrowgate";
   if (status.status === "unknown")
     return [accepted, ...["In a block", proved, committed].map((title) => step(title, "Unknown"))];
   const verb = status.reason ? "Dropped from" : "Proposed in";
@@ -170,10 +172,12 @@ function facts(story, searched) {
     ["Hash", code(status.hash)],
     ["Signed by", link(sender), nonce ? ` with nonce ${count(nonce)}` : ""],
   );
+  if (hasEnded(story) && story.block !== null)
+    all.push(["Block", link(`${story.block}`, count(story.block))]);
   if (status.finalBy) all.push(["Deadline", clock(Number(status.finalBy))]);
   if (value && legs.length === 0) {
     const payee = to ? link(to) : "a new contract";
-    all.push([isPaid(story) ? "Sent" : "Asked to send", `${coins(value)} coins to `, payee]);
+    all.push([isPaid(story) ? "Sent" : "Asked to send", `${coins(value)} to `, payee]);
   }
   for (const leg of legs.toSorted((a, b) => Number(b === searched) - Number(a === searched))) {
     all.push(...legFacts(leg, story));
@@ -214,7 +218,7 @@ function legFacts(leg, story) {
       leg.kind === "deposit"
         ? [code(leg.sender)]
         : [html("bdi", {}, leg.recipient), ", from allocation ", code(leg.allocation)];
-    all.push([isPaid(story) ? "Paid" : "Asked for", `${coins(leg.amount)} coins to `, ...payee]);
+    all.push([isPaid(story) ? "Paid" : "Asked for", `${coins(leg.amount)} to `, ...payee]);
   }
   if (leg.settledBy) {
     all.push(["Already paid", "Another transaction has settled this ID: ", link(leg.settledBy)]);

@@ -72,7 +72,7 @@ enum Command {
     PayIn(Payment),
     /// Take from a bank's free cash. Except on a devnet, it waits for `approve`
     PayOut(Payment),
-    /// List the pay-ins, pay-outs and banks' new tokens that wait for approval
+    /// List every request that waits for approval, with its terms
     Requests,
     /// As the second officer, with your own --token-file: carry out a request
     Approve {
@@ -136,7 +136,7 @@ enum Command {
         #[arg(long)]
         unchecked: bool,
     },
-    /// Let blocks commit without a participant
+    /// Let blocks commit without a participant. Except on a devnet, it waits for `approve`
     RemoveConfirmer { participant: String },
     /// List the builders that are barred, because a verifier found a false entry of theirs
     Bars,
@@ -175,7 +175,8 @@ enum Command {
     /// then it works only with the operator's certificate, which this needs too
     Rejoin,
     /// After a restore or a forced recovery, let banks and blocks go on. First redo every act of the
-    /// operator's that it undid: docs/backups.md lists them. It needs --cluster, for the operator's certificate
+    /// operator's that it undid: docs/recovery.md lists them. After a forced log, it says why blocks still wait. It needs
+    /// --cluster, for the operator's certificate
     Reopen {
         /// Go on although no archive has shown which tokens, banks and wallets the lost history had shut out
         #[arg(long)]

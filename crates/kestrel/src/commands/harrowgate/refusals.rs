@@ -1,21 +1,22 @@
-//! The condition of `reopen` that no finally refused transaction can run.
+//! The condition of `reopen` that no finally refused or expired transaction can run.
 
 use std::time::{Duration, Instant};
 
+use alloy_primitives::Address;
 use anstream::{eprintln, println};
 use kestrel_net::Net;
 use kestrel_node::Node;
 use kestrel_protocol::{
-    Role,
-    ledger::{GetReview, Recovery},
-    undone::{Findings, Gap, SearchRefusals},
+    Fork, Role,
+    ledger::{GetHead, GetReview, Recovery},
+    undone::{AcceptExpiryGaps, ExpirySearch, Findings, Gap, GetExpirySearch, SearchRefusals},
 };
 use tokio::time::sleep;
 
 const CALL_LIMIT: Duration = Duration::from_secs(30);
 /// Followers start over when they see a restore or a recovery, so a gap may close within this.
-const STARTING_WAIT: Duration = Duration::from_secs(10);
-const POLL: Duration = Duration::from_millis(500);
+pub const STARTING_WAIT: Duration = Duration::from_secs(10);
+pub const POLL: Duration = Duration::from_millis(500);
 const REPORT_AFTER: Duration = Duration::from_secs(10);
 
 const DANGER: &str = "A transaction that was finally refused could run, although its wallet may \
@@ -28,28 +29,97 @@ pub struct Consent {
     /// command without this to see which block that is
     #[arg(long)]
     confirm_end: bool,
-    /// Go on although a transaction that an undone block had refused for good may then run
+    /// Go on although a transaction that an undone block had refused for good, or that had expired before
+    /// the log lost it, may then run
     #[arg(long)]
     accept_lost_refusals: bool,
 }
 
-/// Has Harrowgate list what the undone blocks refused. It fails if that list may be incomplete in a way
-/// that the operator has not accepted.
-pub async fn check(net: &Net, review: Recovery, consent: Consent) -> anyhow::Result<()> {
-    // No wallet relies on a drill.
-    let may_go_on = consent.accept_lost_refusals || review.generation == Node::DRILL_GENERATION;
-    let started = Instant::now();
-    let problems = loop {
-        let Findings { listed, gaps, last } = match search(net, review, started).await {
-            Ok(Some(findings)) => findings,
-            Ok(None) => return Ok(()),
-            Err(error) => {
-                break vec![format!("Harrowgate's leader cannot search for them ({error})")];
+impl Consent {
+    fn accepts_gaps(self, history: Recovery) -> bool {
+        // No wallet relies on a drill.
+        self.accept_lost_refusals || history.generation == Node::DRILL_GENERATION
+    }
+}
+
+/// Whether blocks wait for the list of what had expired.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Expiries {
+    NeverAwaited,
+    Listed,
+    AwaitTheLog,
+}
+
+/// Waits while Harrowgate lists what had expired before a recovery of the log. It fails if that list may
+/// be incomplete, unless the operator accepts that.
+pub async fn check_expiries(net: &Net, consent: Consent) -> anyhow::Result<Expiries> {
+    let ledger = net.group(Role::Ledger);
+    if !Fork::Deadlines.is_active_in(ledger.call(&GetHead, CALL_LIMIT).await?.active_version) {
+        return Ok(Expiries::NeverAwaited);
+    }
+    let (started, mut last_heard) = (Instant::now(), Instant::now());
+    let (mut report_at, mut end) = (Some(started + REPORT_AFTER), Expiries::NeverAwaited);
+    loop {
+        let search = ledger.call(&GetExpirySearch, CALL_LIMIT).await?;
+        if search != ExpirySearch::AwaitsLog {
+            last_heard = Instant::now();
+        }
+        match search {
+            ExpirySearch::Needless => return Ok(end),
+            ExpirySearch::AwaitsLog if last_heard.elapsed() >= STARTING_WAIT => {
+                return Ok(Expiries::AwaitTheLog);
             }
-        };
+            ExpirySearch::Stopped { log, gaps } => {
+                let gaps = Vec::from_iter(gaps.iter().map(Gap::to_string)).join("\n- ");
+                let problem = format!(
+                    "the log may have lost transactions that had expired, and their record may be \
+                     incomplete:\n- {gaps}\nOne could run if it is sent again, although its wallet \
+                     may have paid by another"
+                );
+                if consent.accepts_gaps(log.after) {
+                    ledger.call(&AcceptExpiryGaps(log), CALL_LIMIT).await?;
+                    eprintln!("warning: {problem}.");
+                } else if started.elapsed() >= STARTING_WAIT {
+                    anyhow::bail!(
+                        "{problem}, so Harrowgate stays closed to blocks. Bring back the archive, \
+                         start each rpc node whose disk survives on that disk, and run this again. If \
+                         that cannot help, tell wallets to replace each expired payment at its nonce, \
+                         and give --accept-lost-refusals"
+                    );
+                }
+            }
+            ExpirySearch::AwaitsLog | ExpirySearch::Running => {}
+        }
+        if report_at.take_if(|at| *at <= Instant::now()).is_some() {
+            eprintln!("Waiting for Harrowgate to find what had expired");
+        }
+        end = Expiries::Listed;
+        sleep(POLL).await;
+    }
+}
+
+/// Has Harrowgate list what the undone blocks refused. It fails if that list may be incomplete in a way
+/// that the operator has not accepted. It returns [`Findings::lost_fee_account`].
+pub async fn check(
+    net: &Net,
+    review: Recovery,
+    consent: Consent,
+) -> anyhow::Result<Option<Address>> {
+    let may_go_on = consent.accepts_gaps(review);
+    let (started, mut fees) = (Instant::now(), None);
+    let problems = loop {
+        let Findings { listed, gaps, last, lost_fee_account } =
+            match search(net, review, started).await {
+                Ok(Some(findings)) => findings,
+                Ok(None) => return Ok(None),
+                Err(error) => {
+                    break vec![format!("Harrowgate's leader cannot search for them ({error})")];
+                }
+            };
+        fees = lost_fee_account;
         if gaps.is_empty() || may_go_on || started.elapsed() >= STARTING_WAIT {
             if listed > 0 {
-                println!("Refused transactions of undone blocks that stay refused: {listed}.");
+                println!("Refusals and reverts of undone blocks that are kept: {listed}.");
             }
             if gaps.is_empty() && !may_go_on && !consent.confirm_end {
                 anyhow::bail!(unproven_end(last));
@@ -59,7 +129,7 @@ pub async fn check(net: &Net, review: Recovery, consent: Consent) -> anyhow::Res
         sleep(POLL).await;
     };
     if problems.is_empty() {
-        return Ok(());
+        return Ok(fees);
     }
     let problems = format!("some refusals may be lost:\n- {}\n{DANGER}", problems.join("\n- "));
     anyhow::ensure!(
@@ -69,7 +139,7 @@ pub async fn check(net: &Net, review: Recovery, consent: Consent) -> anyhow::Res
          have the banks revoke and reduce again, and give --accept-lost-refusals"
     );
     eprintln!("warning: {problems}.");
-    Ok(())
+    Ok(fees)
 }
 
 /// Any nodes that survive may have been cut off, and left out, while the others went on. So no node can

@@ -78,6 +78,69 @@ async fn no_key_works_that_was_replaced_while_the_archive_was_away() {
     pay(&client, DEV_KEYS[0], Address::repeat_byte(9)).await;
 }
 
+#[tokio::test]
+async fn an_account_for_fees_that_only_followers_know_to_be_replaced_must_be_set_again() {
+    let (hosts, cluster, mut nodes) = start().await;
+    let client = Client::new(cluster.clone()).unwrap();
+    run(&hosts, "backup monday").await.succeeded();
+    let put_back = take_archive_away(&hosts).await;
+    let fees = format!("operator rotate-key fees --address {}", wallet(2));
+    hosts.approve(&run(&hosts, &fees).await, &[]).await.failed_naming(&["not_archived"]);
+    pay(&client, DEV_KEYS[0], Address::repeat_byte(9)).await;
+    Hosts::kill(&mut nodes).await;
+    put_back();
+
+    let _nodes = restore_backup(&hosts, &cluster, 1).await;
+    until_review_has_begun(&cluster).await;
+    until_verifier_answers(&client).await;
+    let reopen = "operator reopen --accept-lost-refusals";
+    run(&hosts, reopen).await.failed_naming(&[&wallet(2), "rotate-key fees"]);
+    run_as_both(&hosts, &fees).await;
+    run(&hosts, reopen).await.succeeded();
+}
+
+#[tokio::test]
+async fn reopen_refuses_while_no_verifier_of_a_participant_shows_its_key() {
+    let (hosts, cluster, mut nodes) = start().await;
+    run(&hosts, "backup monday").await.succeeded();
+    Hosts::kill(&mut nodes).await;
+    let mut others = cluster.clone();
+    others.nodes.retain(|node| node.role != Role::Verifier);
+    let _nodes = restore_backup(&hosts, &others, 1).await;
+    until_review_has_begun(&cluster).await;
+    let reopen = "operator reopen --confirm-end";
+    run(&hosts, reopen).await.failed_naming(&["alder", "no verifier"]);
+    others.nodes = cluster.of_role(Role::Verifier).cloned().collect();
+    let _verifiers = hosts.spawn(&others, "all");
+    run(&hosts, reopen).await.succeeded();
+}
+
+/// A ledger that is forced to go on without a block gives every verifier an alarm.
+#[tokio::test]
+async fn a_verifier_that_has_an_alarm_still_shows_its_key_to_a_review() {
+    let (hosts, cluster, mut nodes) = start().await;
+    let client = Client::new(cluster.clone()).unwrap();
+    run(&hosts, "backup monday").await.succeeded();
+    Hosts::kill(&mut nodes).await;
+    let (mut own, mut others) = (cluster.clone(), cluster.clone());
+    (own.nodes, others.nodes) =
+        cluster.nodes.iter().cloned().partition(|node| node.role == Role::Verifier);
+    let _nodes = restore_backup(&hosts, &others, 1).await;
+    until_review_has_begun(&cluster).await;
+
+    // An alarm from before the restore would end with that generation.
+    let (verifier, mut running) = (&own.nodes[0], hosts.spawn(&own, "all"));
+    let generation = async || client.node_status(verifier).await?.details.remove("generation");
+    eventually("the new generation", async || generation().await.filter(|it| *it == 1)).await;
+    Hosts::kill(&mut running).await;
+    let alarm =
+        json!({ "version": 1, "name": "ledger_contradicted", "detail": "A block is lost." });
+    fs::write(verifier.data_dir.join("alarm.json"), alarm.to_string()).unwrap();
+    let _running = hosts.spawn(&own, "all");
+    eventually("the alarm", async || client.node_status(verifier).await?.alarm).await;
+    run(&hosts, "operator reopen --accept-lost-refusals").await.succeeded();
+}
+
 /// No verifier shows a newer key here, so only the archive can.
 async fn replaced_keys_must_be_set_again(damages_a_piece: bool) {
     let (hosts, cluster, mut nodes) = start().await;
@@ -132,6 +195,35 @@ async fn a_bank_that_had_retired_stays_frozen() {
     let acts = run(&hosts, "operator acts").await.succeeded();
     let is_freeze = |it: &str| ["carryOver", "frozen", "oak"].iter().all(|word| it.contains(word));
     assert!(acts.lines().any(is_freeze), "{acts}");
+}
+
+#[tokio::test]
+async fn a_retired_bank_rejoins_to_read_and_a_rotation_that_waits_can_be_repeated() {
+    let (hosts, cluster, mut nodes) = start().await;
+    run_as_both(&hosts, "operator add-bank oak --new-token-file oak").await;
+    run(&hosts, "operator retire-bank oak").await.succeeded();
+    run_as_both(&hosts, "operator rotate-token bank-01 --new-token-file old").await;
+    run(&hosts, "backup monday").await.succeeded();
+    Hosts::kill(&mut nodes).await;
+    let _nodes = restore_backup(&hosts, &cluster, 1).await;
+    until_review_has_begun(&cluster).await;
+
+    let rotate =
+        "bank --as bank-01 --token-file old --command-id one rotate-token --new-token-file new";
+    let (first, repeat) = (run(&hosts, rotate).await, run(&hosts, rotate).await);
+    assert_eq!(repeat.succeeded(), first.stdout);
+    run(&hosts, "bank --token-file new balance").await.failed_naming(&["unauthenticated"]);
+    run(&hosts, "bank --token-file new rotate-token --new-token-file newer")
+        .await
+        .failed_naming(&["unauthenticated"]);
+
+    run(&hosts, "operator reopen --confirm-end").await.succeeded();
+    run(&hosts, "bank --token-file oak statement").await.failed_naming(&["bank_in_review"]);
+    let asked = run(&hosts, "bank --token-file oak rejoin").await;
+    hosts.approve(&asked, &[]).await.succeeded();
+    run(&hosts, "bank --token-file oak statement").await.succeeded();
+    let transfer = run(&hosts, "bank --token-file oak transfer 1 --to bank-02").await;
+    transfer.failed_naming(&["bank_retired"]);
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 
 use kestrel_node::cluster::ClusterNode;
 use kestrel_protocol::{Role, genesis::BulkWallets};
+use reqwest::StatusCode;
 use serde_json::{Value, json};
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
@@ -10,7 +11,7 @@ use tokio::{
 };
 
 use super::{first, peak_mib};
-use crate::harness::{Devnet, pay};
+use crate::harness::{Devnet, eventually, pay};
 
 const RPC_WITH_PARAMS: &str = "eth_call eth_createAccessList eth_estimateGas eth_feeHistory \
     eth_getBalance eth_getBlockByHash eth_getBlockByNumber eth_getBlockReceipts \
@@ -109,8 +110,20 @@ impl Port {
             self.never_read.push(self.send(token, &long_reply, is_socket).await);
         }
         let post = self.http.post(self.node.url.as_ref().unwrap()).bearer_auth(token);
-        let reply = post.header("content-type", "application/json").body(largest).send().await;
-        let reply: Value = reply.unwrap().json().await.unwrap();
+        let post = post.header("content-type", "application/json").body(largest);
+        // While other requests wait for memory, a sender that stalls for 250 ms is told to repeat.
+        let in_time = async || {
+            let reply = post.try_clone().unwrap().send().await.unwrap();
+            let (status, text) = (reply.status(), reply.text().await.unwrap());
+            if status == StatusCode::REQUEST_TIMEOUT {
+                println!("{method}: {text}");
+                return None;
+            }
+            Some(
+                serde_json::from_str(&text).unwrap_or_else(|_| panic!("{method}: {status} {text}")),
+            )
+        };
+        let reply: Value = eventually("a request arrive in time", in_time).await;
         let grown = peak_mib(&self.node) - self.mib_before;
         assert!(grown < MOST_GROWTH_MIB, "it had grown by {grown} MiB after {method}");
         let message = reply["error"]["message"].as_str();

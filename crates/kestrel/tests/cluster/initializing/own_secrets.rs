@@ -16,7 +16,8 @@ use crate::{
     hosts::{Hosts, REPLICAS, WORKERS, own_keys, own_tokens},
 };
 
-const FUNDED: &str = "chain.accounts.0x00000000000000000000000000000000000000aa = '5'\n";
+const FUNDED: &str =
+    "chain.private = false\nchain.accounts.0x00000000000000000000000000000000000000aa = '5'\n";
 const REMOTE: &str = "address = '192.0.2.1'";
 
 /// No node runs on what this writes, so its address is never dialled.

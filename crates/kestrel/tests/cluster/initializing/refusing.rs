@@ -13,7 +13,8 @@ use crate::{
     hosts::{self, REPLICAS, WORKERS},
 };
 
-const FUNDED: &str = "chain.accounts.0x00000000000000000000000000000000000000aa = '5'\n";
+const FUNDED: &str =
+    "chain.private = false\nchain.accounts.0x00000000000000000000000000000000000000aa = '5'\n";
 const ARCHIVE: &str = "archive.url = 'file:///mnt/first'\n";
 /// The first of the Anvil and Hardhat accounts.
 const KNOWN: &str = "0xf39Fd6e51aad88F6F4ce6aB8827279cffFb92266";

@@ -272,7 +272,7 @@ async fn a_trial_recovery_on_a_copied_disk_does_not_take_the_chains_place_by_bei
     force_naming_nothing(&net, config).await;
     net.restart_as_the_chain("ledger-1").await;
     until_histories_have_snapshots(&net, 2).await;
-    crate::restoring::reopen(&net).await;
+    crate::restoring::reopen_with_consent(&net).await;
     let is_told = async || net.run(&["status"]).await.stdout.contains("restore with --history 0-");
     eventually("a note in the status", async || is_told().await.then_some(())).await;
     until_archived(&net).await;
@@ -376,7 +376,7 @@ async fn a_restore_that_replaced_the_chain_is_undone_by_recoveries_that_name_it(
     until_histories_have_snapshots(&net, 1).await;
     start_a_drill(&mut net).await;
     net.run(&["bootstrap", "--replace", "1"]).await.succeeded();
-    crate::restoring::reopen(&net).await;
+    crate::restoring::reopen_with_consent(&net).await;
     let undone = pay(&net.client, DEV_KEYS[1], PAYEE).await;
     until_archived(&net).await;
     net.stop().await;
@@ -457,7 +457,7 @@ async fn restore_after_recoveries_that_lost_nothing(force: impl AsyncFn(&Devnet,
         net.restart_as_the_chain("ledger-1").await;
         until_histories_have_snapshots(&net, count).await;
     }
-    crate::restoring::reopen(&net).await;
+    crate::restoring::reopen_with_consent(&net).await;
     let paid = pay(&net.client, DEV_KEYS[0], PAYEE).await;
     until_archived(&net).await;
     destroy(&mut net).await;

@@ -87,7 +87,7 @@ async fn followers_that_wait_at_a_gap_take_the_state_from_one_that_returns_later
         eventually("a replay up to the gap", async || files_under(&folder).pop()).await;
     }
     net.restart("builder-1");
-    net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
+    crate::restoring::reopen(&net).await;
     net.until_ready("rpc-1").await;
     pay(&net.client, DEV_KEYS[0], PAYEE).await;
     assert_payee_has(&net, 2).await;
@@ -112,7 +112,7 @@ async fn what_a_restore_undid_stays_on_followers_until_the_chain_is_reopened_and
     net.resume(&[]).await;
     assert_payee_has(&net, 0).await;
     assert!(undone.iter().all(is_kept), "a follower deleted a checkpoint during the review");
-    net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
+    crate::restoring::reopen(&net).await;
     let is_clear = |(_, folder): &(_, std::path::PathBuf)| !folder.join("set-aside").exists();
     eventually("the old data go", async || undone.iter().all(is_clear).then_some(())).await;
     assert!(!undone.iter().any(is_kept));

@@ -142,6 +142,6 @@ async fn a_new_archive_with_fewer_epochs_is_not_taken_for_an_old_copy() {
         net.kill(name).await;
     }
     net.resume(&[]).await;
-    net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
+    crate::restoring::reopen(&net).await;
     assert!(is_final(&net, paid).await);
 }

@@ -46,7 +46,7 @@ impl Destroyed {
         restore(net, "ledger-1").await.succeeded();
         fs::write(&self.segment, whole).unwrap();
         net.resume(&[]).await;
-        net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
+        crate::restoring::reopen(net).await;
         assert!(is_final(net, self.after).await);
         net.run(&["audit", "--from-genesis"]).await.succeeded();
         until_status(net, 0, "").await;

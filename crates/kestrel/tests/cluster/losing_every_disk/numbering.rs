@@ -43,7 +43,7 @@ async fn a_recovery_whose_clock_was_ahead_does_not_outnumber_the_next() {
     // This is what the command writes on a machine whose clock is a day ahead.
     number_recovery(&ledger.data_dir, ahead_s).unwrap();
     net.restart_as_the_chain("ledger-1").await;
-    net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
+    crate::restoring::reopen(&net).await;
     until_recovery_is_above(&net, ahead_s - 1).await;
     until_archived(&net).await;
 

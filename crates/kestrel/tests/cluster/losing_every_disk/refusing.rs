@@ -3,9 +3,10 @@
 use std::{collections::BTreeSet, fs, time::Duration};
 
 use alloy_consensus::TxEip1559;
-use alloy_primitives::{Address, B256, Bytes, U256};
+use alloy_primitives::{Address, B256, Bytes, TxKind, U256};
 use alloy_sol_types::SolCall;
 use kestrel::wallet::{self, DEV_KEYS};
+use kestrel_chain::testing::{Wallet, unsigned, withdraw_input};
 use kestrel_faults::{Control, Fault};
 use kestrel_protocol::{Amendment, Role, gateway::withdrawCall, ledger::GetHead};
 use kestrel_refusals::{Entry, Recorder, journal};
@@ -482,6 +483,123 @@ async fn stored_blocks_stand_in_for_entries() {
     chain.reopen(&[ACCEPT]).await.succeeded();
     chain.assert_stays_refused().await;
     assert_eq!(outcome(&chain.net.client, chain.send(&payment).await).await.status, "finalized");
+}
+
+/// The first transaction reverts until `PAYEE` has been paid, and the second always does.
+async fn a_revert_never_becomes_a_success(has_entries: bool) {
+    let mut chain = Chain::start(&[]).await;
+    let reverts_unless_paid = |(key, payee): (usize, Address)| {
+        let code =
+            [&[0x73], &payee[..], &[0x31, 0x60, 0x1c, 0x57, 0x5f, 0x5f, 0xfd, 0x5b]].concat();
+        let tx = TxEip1559 {
+            chain_id: chain.net.client.cluster.chain_id,
+            gas_limit: 200_000,
+            max_fee_per_gas: 2_000_000_000,
+            max_priority_fee_per_gas: 2_000_000_000,
+            input: code.into(),
+            ..TxEip1559::default()
+        };
+        wallet::sign(DEV_KEYS[key], tx).unwrap()
+    };
+    let [flips, stays] = [(0, PAYEE), (2, Address::repeat_byte(2))].map(reverts_unless_paid);
+    let assert_reverts = async |chain: &Chain, raw: &Bytes| {
+        let (client, hash) = (&chain.net.client, chain.send(raw).await);
+        assert_eq!(outcome(client, hash).await.status, "finalized");
+        let receipt = client.rpc::<serde_json::Value>("eth_getTransactionReceipt", json!([hash]));
+        assert_eq!(receipt.await.unwrap()["status"], "0x0");
+    };
+    assert_reverts(&chain, &flips).await;
+    assert_reverts(&chain, &stays).await;
+    if !has_entries {
+        until_stored(&chain.net).await;
+        chain.net.kill(RPC).await;
+        remove_all(&chain.net, ENTRIES);
+        fs::remove_dir_all(chain.net.node(RPC).data_dir.join(journal::FOLDER)).unwrap();
+    }
+    chain.restore_without(&[]).await;
+    chain.reopen(&[ACCEPT]).await.succeeded();
+    pay_once_ready(&chain.net).await;
+    let ended = outcome(&chain.net.client, chain.send(&flips).await).await;
+    assert_eq!(ended.reason.as_deref(), Some("refused_before"));
+    assert_reverts(&chain, &stays).await;
+}
+
+#[tokio::test]
+async fn a_transaction_that_had_reverted_may_revert_again_but_not_succeed() {
+    a_revert_never_becomes_a_success(true).await;
+}
+
+#[tokio::test]
+async fn stored_blocks_show_what_had_reverted() {
+    a_revert_never_becomes_a_success(false).await;
+}
+
+/// A contract that has no coin of its own passes each call on to the gateway with one coin, and
+/// succeeds whatever comes of that. The backup has it.
+struct Forwarder {
+    chain: Chain,
+    address: Address,
+}
+
+impl Forwarder {
+    async fn start() -> Self {
+        let chain = Chain::with_allocation_of(coins(10), &[]).await;
+        let (coin, gateway) =
+            (coins(1).to::<u64>().to_be_bytes(), chain.net.client.cluster.gateway);
+        let copy_input_and_push_its_place = [0x36, 0x5f, 0x5f, 0x37, 0x5f, 0x5f, 0x36, 0x5f];
+        let call = [&[0x67][..], &coin, &[0x73], &gateway[..], &[0x5a, 0xf1]].concat();
+        let code = [&copy_input_and_push_its_place[..], &call].concat();
+        let return_the_rest = [0x60, code.len() as u8, 0x80, 0x60, 9, 0x5f, 0x39, 0x5f, 0xf3];
+        let deployer = Wallet::new(0);
+        let input = [&return_the_rest[..], &code].concat();
+        let creation = deployer.sign(unsigned(0, TxKind::Create, 0, input));
+        let this = Self { chain, address: deployer.address.create(0) };
+        this.run(&creation.raw).await;
+        fs::remove_dir_all(this.chain.net.home().join("monday")).unwrap();
+        this.chain.net.run(&["backup", "monday"]).await.succeeded();
+        this
+    }
+
+    /// A call that brings the contract this many coins, for a withdrawal whose ID is that of `reference`.
+    fn withdrawal(&self, wallet: u64, brings: u128, reference: u8) -> Bytes {
+        let input = withdraw_input(B256::repeat_byte(reference), self.chain.allocation, "bank-02");
+        Wallet::new(wallet).sign(unsigned(0, self.address.into(), coins(brings).to(), input)).raw
+    }
+
+    /// The transaction must succeed. It returns whether it made a withdrawal.
+    async fn run(&self, raw: &Bytes) -> bool {
+        let (client, hash) = (&self.chain.net.client, self.chain.send(raw).await);
+        assert_eq!(outcome(client, hash).await.status, "finalized");
+        let read = async || client.rpc("eth_getTransactionReceipt", json!([hash])).await.ok();
+        let receipt: serde_json::Value = eventually("the receipt", read).await;
+        assert_eq!(receipt["status"], "0x1");
+        receipt["logs"] != json!([])
+    }
+
+    /// A call pays nobody, and its payer pays again under the reference `second`. After a restore the two
+    /// come in the other order, and the second leaves the contract a coin. It returns whether the first pays.
+    async fn pays_twice(second: u8) -> bool {
+        let mut this = Self::start().await;
+        let (first, second) = (this.withdrawal(1, 0, 1), this.withdrawal(2, 2, second));
+        assert!(!this.run(&first).await && this.run(&second).await);
+        this.chain.restore_without(&[]).await;
+        this.chain.reopen(&[CONFIRM]).await.succeeded();
+        this.chain.net.until_ready(RPC).await;
+        assert!(this.run(&second).await);
+        this.run(&first).await
+    }
+}
+
+/// This is a known issue. Only refusals and reverts of whole transactions are recorded.
+#[tokio::test]
+#[should_panic(expected = "the inner payment was made")]
+async fn a_call_that_had_caught_an_inner_failure_pays_nobody_after_a_restore() {
+    assert!(!Forwarder::pays_twice(2).await, "the inner payment was made");
+}
+
+#[tokio::test]
+async fn a_caught_payment_that_was_repeated_under_its_id_is_made_once_after_a_restore() {
+    assert!(!Forwarder::pays_twice(1).await);
 }
 
 #[tokio::test]

@@ -94,7 +94,7 @@ async fn a_restore_stops_the_hosts_that_it_names_and_keeps_what_they_archived() 
     let mut new =
         restore_beside(&old, &["--from-archive", super::LONG_AGO, "--replace", "1"]).await;
     until_superseded(&old).await;
-    new.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
+    crate::restoring::reopen(&new).await;
     let later = pay(&new.client, DEV_KEYS[1], PAYEE).await;
     until_archived(&old).await;
     destroy(&mut new).await;
@@ -110,7 +110,8 @@ async fn a_drill_runs_from_the_archive_of_a_chain_that_goes_on() {
     let paid = pay(&live.client, DEV_KEYS[0], PAYEE).await;
     until_archived(&live).await;
     let mut drill = restore_beside(&live, &["--from-archive", "--drill"]).await;
-    crate::restoring::reopen(&drill).await;
+    crate::restoring::until_review_has_begun(&drill.client.cluster).await;
+    drill.run(&["operator", "reopen"]).await.succeeded();
     assert!(is_final(&drill, paid).await);
     drill.stop().await;
     fs::create_dir(drill.home().join("scratch")).unwrap();

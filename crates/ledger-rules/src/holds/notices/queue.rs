@@ -2,7 +2,10 @@
 
 use std::collections::{BTreeMap, VecDeque, btree_map};
 
-use alloy_primitives::{B256, map::B256Map};
+use alloy_primitives::{
+    B256,
+    map::{B256Map, HashMap},
+};
 use kestrel_protocol::Amount;
 use serde::{Deserialize, Serialize};
 
@@ -71,7 +74,7 @@ pub(super) struct OfBank {
 pub(super) struct Queue {
     notices: VecDeque<Notice>,
     sources: B256Map<OfSource>,
-    banks: BTreeMap<Party, OfBank>,
+    banks: HashMap<Party, OfBank>,
     /// How many notices began to wait at each time. One that is admitted afresh keeps its time.
     since_ms: BTreeMap<u64, usize>,
     expiries: usize,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Holder, Side,
-    book::{Book, Term},
+    book::{Book, Kind, Term},
 };
 use crate::{
     Lineage,
@@ -35,7 +35,9 @@ pub async fn look(store: &impl Store, own: Holder) -> Result<Finding, Error> {
     let [grants, claims] = [&earlier, &names].map(|it| Book::of(own.timeline.role, it));
     let is_replaced = own.is_replaced(&store::read_listed(store, &names).await?);
     let top = claims.top();
-    let held = top.filter(|it| it.holder == own.ordered && !is_replaced);
+    // A grant with no claim beside it may have been meant for another place.
+    let held =
+        top.filter(|it| it.holder == own.ordered && claims.has(*it, Kind::Claim) && !is_replaced);
     let granted = grants.longest(|term| Some(term) == held);
     let voters = voters::latest(store, &names, own.as_ordered()).await?;
     Ok(Finding { granted, voters, top, is_replaced })
@@ -129,10 +131,7 @@ mod tests {
     use kestrel_raft::Identity;
 
     use super::*;
-    use crate::epochs::{
-        Timeline,
-        lease::book::{Kind, name},
-    };
+    use crate::epochs::{Timeline, lease::book::name};
 
     /// A takeover may have listed the grants just before it, and this listing may have missed its claim.
     #[tokio::test(start_paused = true)]
@@ -140,7 +139,9 @@ mod tests {
         let (memory, holder) =
             (Memory::default(), Lineage { identity: Identity::random(), forced_s: 0 });
         let (store, [own, _]) = (memory.archive("epochs"), Timeline::both(holder));
-        let grant = name(own.role, Term { number: 1, holder }, Kind::Grant(600));
+        let [claim, grant] = [Kind::Claim, Kind::Grant(600)]
+            .map(|kind| name(own.role, Term { number: 1, holder }, kind));
+        store.store(&claim, Default::default()).await.unwrap();
         let mut delays = [0, 10].into_iter();
         memory.set_faults(move |_, _| delays.next().map(|it| Fault::Slow(Duration::from_secs(it))));
         let granting = async {

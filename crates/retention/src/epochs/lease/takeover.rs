@@ -11,6 +11,7 @@ use kestrel_raft::Moment;
 use super::{
     Holder, Side, Words,
     book::{self, Book, Kind, Term},
+    is_blank,
 };
 use crate::epochs::{
     Epochs, Past,
@@ -86,8 +87,14 @@ impl<'a, S: Store> Stores<'a, S> {
         self.failures[side as usize] = Some(Hindrance::Away(side, error.to_string()));
     }
 
-    fn leave_out_if_empty(&mut self, side: Side) {
-        if self.listed.extract_if(.., |it| it.side == side && it.names.is_empty()).count() > 0 {
+    /// Leaves out each store that may be the wrong place.
+    fn leave_out_the_blank(&mut self) {
+        // A second store that has just been added is empty too.
+        let has_second = self.book().paired().next().is_some();
+        let is_wrong = |it: &mut Listed<S>| {
+            (it.side == Side::First || has_second) && is_blank(it.side, &it.names)
+        };
+        for Listed { side, .. } in self.listed.extract_if(.., is_wrong) {
             self.failures[side as usize] = Some(Hindrance::Empty(side));
         }
     }
@@ -144,11 +151,7 @@ impl Takeover {
     ) -> Result<(), Hindrance> {
         let mut stores = Stores::list(own.timeline.role, stores).await;
         let book = stores.book();
-        stores.leave_out_if_empty(Side::First);
-        // A second store that has just been added is empty too.
-        if book.paired().next().is_some() {
-            stores.leave_out_if_empty(Side::Second);
-        }
+        stores.leave_out_the_blank();
         let term = choose_term(&stores, own, is_extended).await?;
         let gone =
             [Side::First, Side::Second].into_iter().find(|it| book.has(term, Kind::Gone(*it)));
@@ -158,6 +161,7 @@ impl Takeover {
             stores.put(term, Kind::Paired).await;
         }
         stores.list_again().await;
+        stores.leave_out_the_blank();
         stores.get(deciding(gone))?;
         let book = stores.book();
         if book.top() != Some(term) {

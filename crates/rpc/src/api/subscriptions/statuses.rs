@@ -183,6 +183,7 @@ impl Subscriber<'_> {
     }
 
     async fn forward(&mut self, changes: &[Change]) -> Result<()> {
+        self.api.await_rights_for_news().await?;
         for changes in changes.chunks(AUTHENTICATED) {
             let is_open = |change: &&Change| !change.status.stage().is_final();
             let open = Vec::from_iter(changes.iter().filter(is_open).map(|it| it.hash));

@@ -64,6 +64,7 @@ async fn subscriptions_to_blocks_go_on_at_another_rpc_node_with_no_gap_and_no_re
         (front.subscribe("eth", json!(["logs", {}])).await, "blockNumber"),
         (front.subscribe("kestrel", json!(["logs", { "fromBlock": "0x0" }])).await, "blockNumber"),
         (front.subscribe("kestrel", json!(["outcomes", { "from": "0x1" }])).await, "number"),
+        (front.subscribe("kestrel", json!(["outcomes", { "senders": [PAYEE] }])).await, "number"),
     ];
     let mut expect = async |numbers: [u64; 2]| {
         for (pushes, field) in &mut all {

@@ -109,6 +109,71 @@ async fn a_call_overtakes_a_long_notification() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_long_notification_reaches_a_front_once_for_all_its_subscribers() {
+    let world = World::new(kestrel_chain::testing::params()).await;
+    let rpc = world.launch_with_injector("rpc-1").await.ready().await;
+    let front = world.front("front-1", 1).await;
+    (0..20_000).for_each(|nonce| _ = world.stores().append(alice().pay(nonce, PAYEE, 1)));
+    world.finalize(&front).await;
+    let wanted = json!(["outcomes", { "from": "0x1" }]);
+    let long = rpc.subscribe("kestrel", wanted.clone()).await.next().await;
+    let mut first = front.subscribe("kestrel", wanted.clone()).await;
+    assert_eq!(first.next().await, long);
+
+    // A copy for each would take over twice as long to leave the node as any test waits. A narrower
+    // link would also hold up the node's feeds, and the front's session behind them.
+    let kbit_s = 2_000.try_into().unwrap();
+    let narrow = rpc.node.net.injector().unwrap().inject(Fault::CappedLink { kbit_s });
+    let mut others = Vec::new();
+    let subscribing = async {
+        for _ in 0..24 {
+            let before = narrow.sent_bytes();
+            let mut other = front.subscribe("kestrel", wanted.clone()).await;
+            assert_eq!(other.next().await, long);
+            let sent = narrow.sent_bytes() - before;
+            assert!(sent < 32 * 20_000, "the node has sent it again, in {sent} bytes");
+            others.push(other);
+        }
+    };
+    tokio::time::timeout(crate::world::TIMEOUT, subscribing).await.unwrap();
+    drop(narrow);
+
+    (20_000..25_000).for_each(|nonce| _ = world.stores().append(alice().pay(nonce, PAYEE, 1)));
+    world.finalize(&front).await;
+    let next = first.next().await;
+    assert_eq!(next["included"].as_str().unwrap().len(), 2 + 64 * 5_000);
+    for other in &mut others {
+        assert_eq!(other.next().await, next);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn subscribers_to_a_block_that_is_too_large_for_all_at_once_take_turns() {
+    let world = World::new(kestrel_chain::testing::params()).await;
+    let mut node = world.open("rpc-1").await;
+    node.limits.replies_mib = 4.try_into().unwrap();
+    let _rpc = world.run(node).ready().await;
+    let front = world.front("front-1", 1).await;
+    let mut subscribers = Vec::new();
+    for _ in 0..8 {
+        subscribers.push(front.subscribe("kestrel", json!(["outcomes"])).await);
+    }
+    for first in [0, 20_000] {
+        let nonces = first..first + 20_000;
+        nonces.for_each(|nonce| _ = world.stores().append(alice().pay(nonce, PAYEE, 1)));
+        world.finalize(&front).await;
+    }
+    subscribers.push(front.subscribe("kestrel", json!(["outcomes", { "from": "0x1" }])).await);
+    for subscriber in &mut subscribers {
+        for number in ["0x1", "0x2"] {
+            let message = subscriber.next().await;
+            assert_eq!(message["number"], number);
+            assert_eq!(message["included"].as_str().unwrap().len(), 2 + 64 * 20_000);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn calls_overtake_the_answer_to_a_large_batch_of_statuses() {
     let world = World::new(kestrel_chain::testing::params()).await;
     let rpc = world.launch_with_injector("rpc-1").await.ready().await;

@@ -2,10 +2,14 @@
 
 use std::{fs, io::ErrorKind, path::Path, sync::Arc};
 
+use alloy_primitives::Address;
 use anyhow::{Context, Result};
+use kestrel_access::Rights;
+use kestrel_chain::{Block, StateView};
 use kestrel_net::blocking;
 use kestrel_node::Node;
-use kestrel_past::{PastError, PastState, Recording, WalletIndex};
+use kestrel_past::{PastError, PastState, Recording, Swept, WalletIndex};
+use kestrel_protocol::Genesis;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::oneshot;
 
@@ -60,7 +64,8 @@ impl Stores {
     pub async fn record(&self, pairs: Vec<Pair>, window_start: u64) -> Result<(), PastError> {
         self.run(move |this| {
             let numbers = [&pairs[0], &pairs[pairs.len() - 1]].map(|(_, it)| it.header.number);
-            let [first, last] = numbers;
+            let ([first, last], is_private) =
+                (numbers, pairs[0].1.account(Genesis::ACCESS).has_code());
             let from = first.max(window_start);
             let state = this.state.as_ref().map(|it| it.first_lacking(from)).transpose()?;
             let wallets = this.wallets.as_ref().map(|it| it.first_lacking()).transpose()?;
@@ -72,7 +77,8 @@ impl Stores {
             if let Some((state, lacking)) = this.state.as_ref().zip(wanted[0]) {
                 state.record(&blocks[(lacking - from) as usize..])?;
             }
-            this.wallets.iter().try_for_each(|wallets| wallets.record(&blocks))
+            let bank_of = |block: &Block, wallet| is_private.then(|| bank_of(block, wallet))?;
+            this.wallets.iter().try_for_each(|wallets| wallets.record(&blocks, bank_of))
         })
         .await
     }
@@ -109,8 +115,7 @@ impl Stores {
     /// Drops the past state that has left the window, in steps between which blocks are recorded.
     pub async fn expire(&self, now_s: u64, window_s: u64) -> Result<(), PastError> {
         let Some(state) = self.state.clone() else { return Ok(()) };
-        let (keep_from, this) = (now_s.saturating_sub(window_s), state.clone());
-        let due_from = keep_from.saturating_sub(window_s / SLACK);
+        let ([due_from, keep_from], this) = (due_and_kept(now_s, window_s), state.clone());
         let mut next = self.run(move |_| this.expire(due_from, keep_from)).await?.then(Vec::new);
         while let Some(from) = next {
             let state = state.clone();
@@ -118,6 +123,32 @@ impl Stores {
         }
         Ok(())
     }
+
+    /// The same, for the index.
+    pub async fn expire_wallets(&self, now_s: u64, window_s: u64) -> Result<(), PastError> {
+        let Some(wallets) = self.wallets.clone() else { return Ok(()) };
+        let ([due_from, keep_from], this) = (due_and_kept(now_s, window_s), wallets.clone());
+        let is_due = self.run(move |_| this.expire(due_from, keep_from)).await?;
+        let mut next = is_due.then(Swept::default);
+        while let Some(from) = next {
+            let wallets = wallets.clone();
+            next = self.run(move |_| wallets.sweep(from)).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn skip_wallets_to(&self, first: u64) -> Result<(), PastError> {
+        self.run(move |this| this.wallets.iter().try_for_each(|it| it.skip_to(first))).await
+    }
+}
+
+fn due_and_kept(now_s: u64, window_s: u64) -> [u64; 2] {
+    [window_s + window_s / SLACK, window_s].map(|age_s| now_s.saturating_sub(age_s))
+}
+
+/// A bank without its right still counts, so that its feed has no gap once it has that again.
+fn bank_of(block: &Block, wallet: Address) -> Option<Address> {
+    Rights { state: block, recovery: 0 }.last_bank_of(wallet)
 }
 
 fn open<T>(

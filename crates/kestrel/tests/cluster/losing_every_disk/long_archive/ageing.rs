@@ -6,8 +6,15 @@
 //! | --- | --- |
 //! | `KESTREL_IDS` | The number of IDs |
 //! | `KESTREL_HOT` | If it is 1, they all go to the replicas' stores, where a build with no runs keeps them. |
+//! | `KESTREL_UNCACHED` | If it is 1, the runs are dropped from the kernel's cache 20 times a second. |
 
-use std::{path::PathBuf, sync::Arc};
+use std::{
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        mpsc::{self, RecvTimeoutError},
+    },
+};
 
 use alloy_primitives::{B256, U256};
 use alloy_sol_types::SolCall;
@@ -16,6 +23,7 @@ use kestrel_cold::{RunFile, RunFolder};
 use kestrel_ledger::rules::{Ledger, ROOT};
 use kestrel_protocol::{Leg, LegKind, Reason, gateway, ledger::CheckLegs};
 use kestrel_raft::{Bytes, Table, admin::add_rows, encode, runs};
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::*;
@@ -23,7 +31,7 @@ use crate::{
     archiving::files_under,
     following::ONE_OF_EACH,
     harness::{coins, eventually, outcome},
-    losing_every_disk::{LONG_AGO, bring_back, restore_backup},
+    losing_every_disk::{LONG_AGO, bring_back, restore_and_start, restore_backup},
 };
 
 const DIGESTS: Table = Table("digests");
@@ -213,9 +221,19 @@ impl Aged {
     /// The archive's object that has this withdrawal's row, and its bytes.
     fn object_with(&self, number: usize) -> (PathBuf, Vec<u8>) {
         let key = index_key(old_id(self.net.client.cluster.chain_id, number));
-        let all = objects(&self.net, "/ledger/cold/").into_iter();
+        let all = objects(&self.net, "/ledger/cold/").into_iter().filter(|it| !is_parity(it));
         let mut all = all.map(|path| (path.clone(), fs::read(path).unwrap()));
         all.find(|(_, bytes)| bytes.windows(key.len()).any(|it| *it == key)).unwrap()
+    }
+}
+
+fn is_parity(object: &Path) -> bool {
+    object.file_name().unwrap().to_str().unwrap().starts_with("parity")
+}
+
+fn remove_parity(net: &Devnet) {
+    for object in objects(net, "/ledger/cold/").iter().filter(|it| is_parity(it)) {
+        fs::remove_file(object).unwrap();
     }
 }
 
@@ -237,7 +255,9 @@ async fn runs_are_merged_and_mended_and_a_wiped_replica_has_their_ids_without_th
     aged.until_every_replica_has(2).await;
     let archived = objects(&aged.net, "/ledger/cold/");
     let is_large = |it: &&PathBuf| it.metadata().unwrap().len() > 1 << 20;
-    let merged = archived.iter().find(is_large).unwrap();
+    // If the restore undid the merge, the ledger has merged again, and no longer uses the first result.
+    let stored_at = |it: &&PathBuf| it.metadata().unwrap().modified().unwrap();
+    let merged = archived.iter().filter(is_large).max_by_key(stored_at).unwrap();
     fs::remove_file(merged).unwrap();
     eventually("the object again", async || merged.exists().then_some(())).await;
 
@@ -263,7 +283,12 @@ async fn a_restored_ledger_settles_no_old_id_and_waits_for_one_that_it_cannot_re
     destroy(&mut aged.net).await;
     let (path, whole) = aged.object_with(0);
     fs::write(&path, vec![7; whole.len()]).unwrap();
-    bring_back(&mut aged.net, &[]).await;
+    remove_parity(&aged.net);
+    restore_and_start(&mut aged.net, &[]).await;
+    let reopen = ["operator", "reopen", "--accept-lost-refusals", "--without-archive"];
+    eventually("a failed fetch", async || aged.detail("ledger-1", "coldProblem").await).await;
+    aged.net.run(&reopen[..3]).await.failed_naming(&["cold/", "stays closed"]);
+    aged.net.run(&reopen).await.succeeded();
     let old = aged.withdraw(B256::ZERO).await;
     let waits = async || {
         let all = futures::future::join_all(LEDGERS.map(|it| aged.detail(it, "coldProblem"))).await;
@@ -273,6 +298,8 @@ async fn a_restored_ledger_settles_no_old_id_and_waits_for_one_that_it_cannot_re
         () = eventually("a replica wait", waits) => {}
         ended = outcome(&aged.net.client, old) => panic!("{}: {:?}", ended.status, ended.reason),
     }
+    let metrics = reqwest::get(format!("{}/metrics", aged.net.node("ledger-1").ops)).await;
+    assert!(metrics.unwrap().text().await.unwrap().contains("kestrel_raft_cold_failing 1"));
     fs::write(path, whole).unwrap();
     assert_eq!(outcome(&aged.net.client, old).await.reason.as_deref(), Some("already_settled"));
     aged.check_withdrawals().await;
@@ -281,20 +308,61 @@ async fn a_restored_ledger_settles_no_old_id_and_waits_for_one_that_it_cannot_re
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_restored_ledger_rebuilds_a_lost_and_a_decayed_object_of_old_ids() {
+    let mut aged = Aged::start(Age { hot: 1_000, runs: vec![5_000; 2] }, None).await;
+    aged.until_snapshot(|_| true).await;
+    destroy(&mut aged.net).await;
+    let [(decayed, whole), (lost, _)] = [1, 2].map(|number| aged.object_with(number));
+    fs::write(decayed, vec![7; whole.len()]).unwrap();
+    fs::remove_file(&lost).unwrap();
+    bring_back(&mut aged.net, &[]).await;
+    aged.check_withdrawals().await;
+    aged.check_every_old_id_at("ledger-2").await;
+    eventually("the object again", async || lost.exists().then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_backup_has_the_ids_of_runs_that_the_archive_has_lost() {
     let mut aged = Aged::start(Age { hot: 1_000, runs: vec![5_000; 3] }, None).await;
     aged.until_snapshot(|_| true).await;
     aged.net.run(&["backup", "monday"]).await.succeeded();
     destroy(&mut aged.net).await;
+    remove_parity(&aged.net);
     fs::remove_file(&objects(&aged.net, "/ledger/cold/")[1]).unwrap();
     let refused = crate::losing_every_disk::restore(&aged.net, "ledger-1").await;
     refused.failed_naming(&["needs a run of old rows", "cold/"]);
 
     restore_backup(&aged.net).await;
     aged.net.resume(&[]).await;
-    crate::restoring::reopen(&aged.net).await;
+    crate::restoring::reopen_with_consent(&aged.net).await;
     aged.check_every_old_id_at("ledger-3").await;
     aged.check_withdrawals().await;
+}
+
+/// As if the replicas had no memory to spare for their runs, until the result is dropped.
+fn keep_uncached(net: &Devnet) -> mpsc::Sender<()> {
+    let (folders, (stop, stopped)) =
+        (LEDGERS.map(|name| net.node(name).data_dir.join("cold")), mpsc::channel());
+    std::thread::spawn(move || {
+        while stopped.recv_timeout(Duration::from_millis(50)) == Err(RecvTimeoutError::Timeout) {
+            let entries = folders.iter().flat_map(fs::read_dir).flatten().flatten();
+            for file in entries.flat_map(|entry| fs::File::open(entry.path())) {
+                posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED).unwrap();
+            }
+        }
+    });
+    stop
+}
+
+/// The mean time that a replica takes to check a new leg, in calls of 64.
+async fn time_a_leg(aged: &Aged) -> Duration {
+    let (peer, began, mut legs) = (aged.net.acting_as("rpc-1").peer("ledger-1"), Instant::now(), 0);
+    while began.elapsed() < Duration::from_secs(3) {
+        let new = (0..64).map(|_| aged.leg(B256::from(rand::random::<[u8; 32]>())));
+        assert_eq!(peer.call(&CheckLegs(new.collect()), CALL_LIMIT).await, Ok(None));
+        legs += 64;
+    }
+    began.elapsed() / legs
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -310,14 +378,10 @@ async fn times_at_an_age() {
     aged.until_snapshot(|_| true).await;
     aged.check_withdrawals().await;
 
-    let (peer, mut times) = (aged.net.acting_as("rpc-1").peer("ledger-1"), Vec::new());
-    for _ in 0..2_000 {
-        let legs = (0..64).map(|_| aged.leg(B256::from(rand::random::<[u8; 32]>())));
-        let (call, began) = (CheckLegs(legs.collect()), Instant::now());
-        assert_eq!(peer.call(&call, CALL_LIMIT).await, Ok(None));
-        times.push(began.elapsed());
-    }
-    let leg = times.iter().sum::<Duration>() / (64 * times.len() as u32);
+    let leg = time_a_leg(&aged).await;
+    let evicting = keep_uncached(&aged.net);
+    let uncached = time_a_leg(&aged).await;
+    let _evicting = (setting("KESTREL_UNCACHED", 0) == 1).then_some(evicting);
 
     aged.archive.until_converted().await;
     destroy(&mut aged.net).await;
@@ -345,7 +409,8 @@ async fn times_at_an_age() {
     let (wiped, vote) = aged.wipe_a_follower().await;
     aged.check_every_old_id_at(wiped).await;
     println!(
-        "{ids} IDs in {runs} runs: a leg's check {leg:.1?}, a wiped replica {vote:.1?}, restored \
-         {restored:.1?}, a payment {paid:.1?}, two withdrawals {withdrawn:.1?}, all fetched {fetched:.1?}"
+        "{ids} IDs in {runs} runs: a leg's check {leg:.1?}, uncached {uncached:.1?}, a wiped replica \
+         {vote:.1?}, restored {restored:.1?}, a payment {paid:.1?}, two withdrawals \
+         {withdrawn:.1?}, all fetched {fetched:.1?}"
     );
 }

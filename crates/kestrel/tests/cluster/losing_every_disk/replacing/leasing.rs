@@ -284,7 +284,7 @@ async fn running_replicas_that_are_forced_wait_out_the_lease_and_then_go_on_by_t
     for name in &replicas {
         net.until_ready(name).await;
     }
-    crate::restoring::reopen(&net).await;
+    crate::restoring::reopen_with_consent(&net).await;
     pay(&net.client, DEV_KEYS[0], Address::repeat_byte(1)).await;
 }
 

@@ -71,7 +71,8 @@ pub enum Unconfirmed {
     Expired,
     #[error(
         "the old hosts may still serve, under their lease or an extension. If they are all powered \
-         off, give --old-hosts-off and no --for"
+         off, give --old-hosts-off and no --for. If there are none, since this group has not been \
+         restored or forced, give only --for"
     )]
     OldHostsMayServe,
     #[error("its group is not running")]

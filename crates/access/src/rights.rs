@@ -1,0 +1,126 @@
+//! What the contract of rights says at one block.
+
+use alloy_primitives::{Address, B256, U64, U256};
+use kestrel_rules::StateView;
+use serde::{Deserialize, Serialize};
+
+use crate::contract::{ADDRESS, Grant, KEYS, Kind, Right, Wallet, key_slots};
+
+#[derive(Clone, Copy)]
+pub struct Rights<'a> {
+    pub state: &'a dyn StateView,
+    /// When Harrowgate was last restored or forced to go on, which may have undone blocks.
+    pub recovery: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum BankState {
+    Active,
+    /// The officers have not granted its right again since a recovery.
+    Lapsed,
+    /// They have, but the bank has yet to rejoin.
+    InReview,
+}
+
+/// The result of `kestrel_getAccess`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Standing {
+    pub address: Address,
+    pub is_officer: bool,
+    pub is_auditor: bool,
+    /// If the address is a bank's own.
+    pub bank_state: Option<BankState>,
+    pub registered_with: Option<Address>,
+    pub is_suspended: bool,
+    pub consent_nonce: U64,
+    pub recovery: U64,
+    pub registered_only: bool,
+}
+
+/// An entry in the result of `kestrel_getRights`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Listed {
+    #[serde(flatten)]
+    pub right: Right,
+    pub has_lapsed: bool,
+}
+
+impl Rights<'_> {
+    /// The terms of a right that is in force. An officer's never lapses, or nobody could renew the rest.
+    pub(crate) fn in_force(&self, right: Right) -> Option<Grant> {
+        let grant = self.grant(right.key());
+        (grant.is_held && !self.has_lapsed(right.kind, grant)).then_some(grant)
+    }
+
+    pub fn holds(&self, kind: Kind, account: Address) -> bool {
+        self.in_force(Right::of(kind, account)).is_some()
+    }
+
+    pub fn bank_state(&self, bank: Address) -> Option<BankState> {
+        let grant = self.grant(Right::of(Kind::Bank, bank).key());
+        grant.is_held.then(|| match self.has_lapsed(Kind::Bank, grant) {
+            true => BankState::Lapsed,
+            false if grant.has_rejoined => BankState::Active,
+            false => BankState::InReview,
+        })
+    }
+
+    /// The bank that has registered a wallet, unless the officers have removed that.
+    pub fn bank_of(&self, wallet: Address) -> Option<(Address, BankState)> {
+        self.bank_in(self.wallet(wallet))
+    }
+
+    /// The same, even if the officers have removed it. It has the wallet again if they grant it anew.
+    pub fn last_bank_of(&self, wallet: Address) -> Option<Address> {
+        Some(self.wallet(wallet).bank).filter(|bank| !bank.is_zero())
+    }
+
+    pub(crate) fn bank_in(&self, Wallet { bank, .. }: Wallet) -> Option<(Address, BankState)> {
+        (!bank.is_zero()).then(|| Some((bank, self.bank_state(bank)?)))?
+    }
+
+    pub(crate) fn wallet(&self, wallet: Address) -> Wallet {
+        Wallet::read(self.read(Wallet::slot(wallet)))
+    }
+
+    pub fn standing(&self, address: Address) -> Standing {
+        let wallet = self.wallet(address);
+        Standing {
+            address,
+            is_officer: self.holds(Kind::Officer, address),
+            is_auditor: self.holds(Kind::Auditor, address),
+            bank_state: self.bank_state(address),
+            registered_with: self.bank_in(wallet).map(|(bank, _)| bank),
+            is_suspended: wallet.is_suspended,
+            consent_nonce: U64::from(wallet.nonce),
+            recovery: U64::from(self.recovery),
+            registered_only: self.in_force(Right::UNREGISTERED).is_none(),
+        }
+    }
+
+    /// Every right that has been granted and not revoked, oldest first.
+    pub fn list(&self) -> Vec<Listed> {
+        let listed = |slot| {
+            let key = self.read(slot).into();
+            let grant = Some(self.grant(key)).filter(|grant| grant.is_held)?;
+            let right = Right::of_key(key, grant.seen_argument)?;
+            Some(Listed { right, has_lapsed: self.has_lapsed(right.kind, grant) })
+        };
+        key_slots().take(self.read(KEYS).saturating_to()).filter_map(listed).collect()
+    }
+
+    fn has_lapsed(&self, kind: Kind, grant: Grant) -> bool {
+        kind != Kind::Officer && grant.recovery != self.recovery
+    }
+
+    fn grant(&self, key: B256) -> Grant {
+        Grant::read(self.read(Grant::slot(key)))
+    }
+
+    fn read(&self, slot: U256) -> U256 {
+        self.state.storage(ADDRESS, slot)
+    }
+}
