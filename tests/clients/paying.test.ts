@@ -8,7 +8,7 @@ import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { Connection, Payer } from "kestrel-client";
-import { type Hex, keccak256, parseEther, parseTransaction, toHex } from "viem";
+import { type Hex, getAddress, keccak256, parseEther, parseTransaction, toHex } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
 import { devKey, eventually, post, request, startDevnet } from "../devnet.ts";
 import { MISSING_ALLOCATION, withdrawal } from "./fixtures.ts";
@@ -195,6 +195,20 @@ for (const library of ["viem", "web3"] as const) {
     assert.deepEqual(await pay(library, later), ["paid", "paid"]);
     const ends = await pay(library, [transfer("a"), ...later], net.url, `${store}-old`);
     assert.deepEqual([...ends, await received()], ["paid", "StoreIsBehind", "StoreIsBehind", 2]);
+  });
+
+  test(`${library}: an address with a wrong checksum, and data with no 0x, pay nothing`, async () => {
+    const { pay, transfer } = newWallet();
+    const right = getAddress("0x1f9840a85d5af5bf1d1762f925bdaddc4201f984");
+    const bad = [{ to: `${right.slice(0, -1)}5` }, { to: right.replace("F", "f") }, { data: "a9" }];
+    const ends = await pay(
+      library,
+      bad.map((it, id) => ({ ...transfer(`${id}`), ...it })),
+    );
+    assert.deepEqual(ends, ["TypeError", "TypeError", "TypeError"]);
+    for (const to of [right, right.toLowerCase(), `0x${right.slice(2).toUpperCase()}`]) {
+      assert.deepEqual(await pay(library, [{ ...transfer("0"), to }]), ["paid"]);
+    }
   });
 
   test(`${library}: a reused ID, a failed estimate and a missing store pay nothing`, async () => {

@@ -230,6 +230,8 @@ def terms_of(sender: str, given: Terms) -> dict[str, str]:
         raise TypeError("value must be an integer of wei")
     if not re.fullmatch("0x[0-9a-fA-F]{40}", to):
         raise TypeError("to must be an address")
+    if to[2:] not in (to[2:].lower(), to[2:].upper(), Web3.to_checksum_address(to.lower())[2:]):
+        raise TypeError(f"to has a wrong checksum: check {to}")
     if not re.fullmatch("0x([0-9a-fA-F]{2})*", data):
         raise TypeError("data must be bytes, or 0x and bytes in hex")
     has_control = re.search(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]", reference)

@@ -3,6 +3,7 @@
 // A payment's records are a list that only grows: its signed attempts, and then its verdict. Each is
 // saved before it is acted on, and an attempt is added only once the last one can never run.
 
+import { keccak_256 } from "@noble/hashes/sha3";
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils";
 import type { Connection } from "./connection.ts";
 import {
@@ -248,6 +249,14 @@ function read({ id, terms }: Order, record: string) {
   return saved;
 }
 
+/** By EIP-55, an address in mixed case has a capital wherever its hash has a high digit. */
+function isMistyped(digits: string) {
+  const [lower, upper] = [digits.toLowerCase(), digits.toUpperCase()];
+  if (digits === lower || digits === upper) return false;
+  const hash = bytesToHex(keccak_256(utf8ToBytes(lower)));
+  return [...digits].some((digit, at) => digit !== (hash[at] >= "8" ? upper : lower)[at]);
+}
+
 function termsOf(from: Hex, payment: Payment): Terms {
   const { to, value = 0n, data = "0x", reference = "", ...rest } = payment;
   const [other] = Object.keys(rest);
@@ -255,8 +264,9 @@ function termsOf(from: Hex, payment: Payment): Terms {
   if (typeof value !== "bigint" || value < 0n || value >> 256n) {
     throw new TypeError("value must be a bigint of wei");
   }
-  if (!/^0x[\da-f]{40}$/i.test(to)) throw new TypeError("to must be an address");
-  if (!/^0x([\da-f]{2})*$/i.test(data)) throw new TypeError("data must be 0x and bytes in hex");
+  if (!/^0x[\da-fA-F]{40}$/.test(to)) throw new TypeError("to must be an address");
+  if (isMistyped(to.slice(2))) throw new TypeError(`to has a wrong checksum: check ${to}`);
+  if (!/^0x([\da-fA-F]{2})*$/.test(data)) throw new TypeError("data must be 0x and bytes in hex");
   const text = utf8ToBytes(reference);
   if (text.length > REFERENCE_BYTES || /[\p{Cc}\p{Cs}]/u.test(reference)) {
     throw new TypeError(`a reference has up to ${REFERENCE_BYTES} bytes, and no control character`);
