@@ -46,6 +46,13 @@ const SMALL: &[(&str, &str)] = &[
     ("--proof-latency", "300ms"),
 ];
 
+/// A panic would delete a cluster's folder before `.ci/isolate` can copy it, so there it is kept.
+pub fn new_home() -> TempDir {
+    let mut home = TempDir::new().unwrap();
+    home.disable_cleanup(std::env::var_os("KESTREL_KEEP_HOMES").is_some());
+    home
+}
+
 pub async fn permit() -> Seat {
     Seat::take().await
 }
@@ -160,12 +167,12 @@ impl Devnet {
 
     /// Starts a cluster with no flags but these.
     pub async fn start_only_with(flags: &[&str]) -> Self {
-        Self::launch(TempDir::new().unwrap(), flags, Some(permit().await)).await
+        Self::launch(new_home(), flags, Some(permit().await)).await
     }
 
     /// The same as [`Self::start`], once `prepare` has put what it likes in the home folder.
     pub async fn start_on(prepare: impl AsyncFnOnce(&Path), flags: &[&str]) -> Self {
-        let (_permit, home) = (permit().await, TempDir::new().unwrap());
+        let (_permit, home) = (permit().await, new_home());
         prepare(home.path()).await;
         let usual = SMALL.iter().filter(|(flag, _)| !flags.contains(flag));
         let flags: Vec<_> =
@@ -175,7 +182,7 @@ impl Devnet {
 
     /// Runs a second cluster in the same test, from the chain that `prepare` puts in its home folder.
     pub async fn start_beside(&self, prepare: impl AsyncFnOnce(&Path)) -> Self {
-        let home = TempDir::new().unwrap();
+        let home = new_home();
         prepare(home.path()).await;
         Self::launch(home, &[], None).await
     }

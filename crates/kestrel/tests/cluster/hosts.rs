@@ -13,7 +13,7 @@ use kestrel_protocol::Role;
 use tempfile::TempDir;
 use tokio::process::Child;
 
-use crate::harness::{KESTREL, Ran, kestrel, permit, until_ready};
+use crate::harness::{KESTREL, Ran, kestrel, new_home, permit, until_ready};
 
 pub const REPLICAS: &str = "ledgers = 1\nlogs = 1";
 pub const WORKERS: &str = "builders = 1\nprovers = 1\nrpcs = 1\nverifiers = ['alder']";
@@ -37,7 +37,7 @@ pub struct Hosts {
 
 impl Hosts {
     pub async fn new() -> Self {
-        let (_permit, home) = (permit().await, TempDir::new().unwrap());
+        let (_permit, home) = (permit().await, new_home());
         Self {
             parent_pipe: ParentPipe::new().unwrap(),
             ports: Ports::reserve(34).unwrap(),
