@@ -23,7 +23,7 @@ const ACTIVATE: &[&str] = &["operator", "activate"];
 pub async fn activate(net: &Devnet, flags: &[&str]) {
     let said = net.run(&[ACTIVATE, flags].concat()).await.succeeded();
     assert!(said.contains(&format!("Protocol version {VERSION} is active")), "{said}");
-    let status = net.status().await;
+    let status = net.status_with("protocolVersion").await;
     assert_eq!((&status["protocolVersion"], &status["upgrade"]), (&json!(VERSION), &Value::Null));
     let has_moved = async || (version_of_a_new_block(net).await == VERSION).then_some(());
     eventually("a block of the newest version", has_moved).await;
@@ -62,7 +62,7 @@ async fn activation_waits_for_every_node_that_is_not_named_as_gone() {
     net.kill("prover-2").await;
     net.run(ACTIVATE).await.failed_naming(&["prover-2", "--gone"]);
     net.run(&[ACTIVATE, &["--gone", "porver-2"]].concat()).await.failed_naming(&["porver-2"]);
-    let status = net.status().await;
+    let status = net.status_with("protocolVersion").await;
     assert_eq!(status["protocolVersion"], 5);
     assert_eq!(
         status["upgrade"],

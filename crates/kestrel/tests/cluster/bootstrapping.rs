@@ -168,5 +168,5 @@ async fn a_folder_from_before_a_restore_is_refused_by_name() {
     }
     crate::restoring::reopen(&net).await;
     pay(&net.client, DEV_KEYS[1], PAYEE).await;
-    assert_eq!(net.status().await["generation"], 1);
+    assert_eq!(net.status_with("generation").await["generation"], 1);
 }

@@ -34,9 +34,9 @@ async fn wallets_use_the_fronts_and_lose_nothing_as_those_and_the_rpc_nodes_stop
 async fn a_front_takes_the_generation_of_a_restored_chain() {
     let mut net = Devnet::start(&["--fronts", "1"]).await;
     net.run(&["backup", "monday"]).await.succeeded();
-    let before = net.status().await["generation"].as_u64().unwrap();
+    let before = net.status_with("generation").await["generation"].as_u64().unwrap();
     restore(&mut net).await;
-    let generation = net.status().await["generation"].as_u64().unwrap();
+    let generation = net.status_with("generation").await["generation"].as_u64().unwrap();
     assert!(generation > before);
     assert_generation(&net, generation).await;
 }

@@ -222,9 +222,16 @@ impl Devnet {
         let ran = self.run(&["status", "--json"]).await;
         let status: Value = serde_json::from_str(&ran.stdout).unwrap();
         let alarmed = status["nodes"].as_array().unwrap().iter().any(|n| n["alarm"].is_object());
-        let fails = status["stalled"] == true || status["unrestorable"] == true || alarmed;
-        assert_eq!(ran.code, Some(i32::from(fails)), "{ran:#?}");
+        let fails = ["stalled", "unrestorable", "leaderUnseen"].iter().any(|it| status[it] == true);
+        assert_eq!(ran.code, Some(i32::from(fails || alarmed)), "{ran:#?}");
         status
+    }
+
+    /// The first status that has `key`. One that is taken just after a stall or in an election lacks
+    /// what only a leader can say, and one that was stalled itself lacks every node.
+    pub async fn status_with(&self, key: &str) -> Value {
+        let has_it = async || Some(self.status().await).filter(|status| !status[key].is_null());
+        eventually(&format!("a status with {key}"), has_it).await
     }
 
     pub fn node(&self, name: &str) -> &ClusterNode {

@@ -83,7 +83,7 @@ pub async fn assert_goes_on_with_holds(net: &Devnet, may_last: bool) {
     assert_eq!(outcome(client, later).await.status, "finalized");
     let nonce = json!([refused.sender, "latest"]);
     assert_eq!(client.rpc::<U64>("eth_getTransactionCount", nonce).await.unwrap(), U64::ZERO);
-    let active = net.status().await["protocolVersion"].as_u64().unwrap();
+    let active = net.status_with("protocolVersion").await["protocolVersion"].as_u64().unwrap();
     assert!(if version < 5 { active >= 5 } else { active == version }, "{active}");
     register_own_keys(net).await;
     activate(net, &[]).await;

@@ -192,7 +192,7 @@ async fn the_archive_alone_brings_back_all_but_the_last_seconds_and_clients_can_
     net.resume(&[]).await;
     net.run(&["operator", "reopen", "--confirm-end"]).await.succeeded();
     assert_eq!(outcome(&net.client, paid).await.status, "finalized");
-    assert_eq!(net.status().await["generation"], 2);
+    assert_eq!(net.status_with("generation").await["generation"], 2);
     net.run(&["audit"]).await.succeeded();
 }
 

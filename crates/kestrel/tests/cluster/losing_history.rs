@@ -210,7 +210,7 @@ async fn a_loss_can_still_be_shown_after_each_replica_in_turn_has_lost_its_recor
 async fn running_followers_forget_what_a_restore_undoes() {
     let net = start().await;
     pay(&net.client, DEV_KEYS[1], PAYEE).await;
-    let status = net.status().await;
+    let status = net.status_with("protocolVersion").await;
     assert_eq!(
         (&status["protocolVersion"], &status["version"]),
         (&json!(kestrel_protocol::VERSION), &json!(kestrel_node::RELEASE))

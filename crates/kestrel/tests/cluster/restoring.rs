@@ -143,7 +143,7 @@ pub async fn assert_generation(net: &Devnet, generation: u64) {
     let head = ask(&net.client, &cluster.operator_token, "harrowgate_getHead", json!({})).await;
     assert_eq!(head.unwrap()["generation"], wanted);
     assert_eq!(net.client.rpc::<Value>("kestrel_getGeneration", json!([])).await.unwrap(), wanted);
-    assert_eq!(net.status().await["generation"], generation);
+    assert_eq!(net.status_with("generation").await["generation"], generation);
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     for url in cluster.rpc.iter().chain(&cluster.ledger) {
         let call = json!({ "jsonrpc": "2.0", "id": 1, "method": "eth_chainId" });

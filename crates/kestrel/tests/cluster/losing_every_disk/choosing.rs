@@ -74,7 +74,7 @@ async fn a_restore_that_was_given_up_does_not_take_the_chains_place() {
     let first = refused_for_want_of_a_choice(&net, RAN_AGAIN).await;
     bring_back(&mut net, &["--history", &first]).await;
     assert!(is_final(&net, paid).await && !is_final(&net, given_up).await);
-    assert_eq!(net.status().await["generation"], 2);
+    assert_eq!(net.status_with("generation").await["generation"], 2);
 }
 
 #[tokio::test]
@@ -165,7 +165,7 @@ async fn a_second_loss_before_the_new_generations_first_snapshot_is_restored_too
 
     bring_back(&mut net, &[]).await;
     assert!(is_final(&net, paid).await);
-    assert_eq!(net.status().await["generation"], 2);
+    assert_eq!(net.status_with("generation").await["generation"], 2);
 }
 
 #[tokio::test]

@@ -43,7 +43,7 @@ pub async fn bring_back_an_old_chain(net: &mut Devnet) {
 async fn the_archive_alone_brings_back_a_chain_that_was_restored_and_forced() {
     let net = start_on_archive(FORCED).await;
     assert_is_whole(&net).await;
-    assert_eq!(net.status().await["generation"], 2);
+    assert_eq!(net.status_with("generation").await["generation"], 2);
 }
 
 #[tokio::test]

@@ -82,7 +82,7 @@ async fn a_drill_writes_nothing_and_a_real_restore_can_take_over_its_hosts() {
     net.run(&["restore", "rehearsal", "--config", config]).await.failed_naming(&["--drill"]);
     bring_back(&mut net, &[]).await;
     assert!(is_final(&net, paid).await && !is_final(&net, rehearsed).await);
-    assert_eq!(net.status().await["generation"], 1);
+    assert_eq!(net.status_with("generation").await["generation"], 1);
 }
 
 #[tokio::test]
@@ -260,7 +260,7 @@ async fn an_old_record_gives_no_generation_twice_even_while_the_archive_is_away(
     fs::rename(&away, &archive).unwrap();
     net.run(&["bootstrap", "--replace", "1,2", "--old-hosts-off"]).await.succeeded();
     net.until_ready("ledger-1").await;
-    assert_eq!(net.status().await["generation"], json!(2));
+    assert_eq!(net.status_with("generation").await["generation"], json!(2));
 }
 
 #[tokio::test]
