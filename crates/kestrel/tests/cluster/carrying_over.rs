@@ -605,10 +605,11 @@ async fn with_the_old_entries_removed_the_tables_show_what_banks_took_back() {
         Vec::from_iter(all.filter(|it| it.to_str().unwrap().contains("/ledger/snapshots/")))
     };
     let (old_pieces, old_snapshots) = (pieces(&hosts), snapshots());
-    // The leader mends this with a new snapshot.
-    fs::remove_file(old_pieces.last().unwrap()).unwrap();
-    eventually("a snapshot", async || (snapshots().len() > old_snapshots.len()).then_some(()))
-        .await;
+    // The leader mends this with a new snapshot. If only a piece were lost, one that has just been
+    // elected or stalled would store that piece again.
+    old_snapshots.iter().for_each(|it| fs::remove_file(it).unwrap());
+    let is_new = |it: &PathBuf| !old_snapshots.contains(it) && !it.to_str().unwrap().contains('#');
+    eventually("a snapshot", async || snapshots().into_iter().find(is_new)).await;
     until_archived(&hosts).await;
     Hosts::kill(&mut nodes).await;
     old_pieces.iter().chain(&old_snapshots).for_each(|it| _ = fs::remove_file(it));

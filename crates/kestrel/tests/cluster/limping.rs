@@ -87,6 +87,25 @@ async fn an_rpc_node_that_is_cut_off_is_not_ready_unless_every_one_has_lost_harr
         set_fault(&devnet, &node.name, None).await;
         until_shown(&devnet, &node.name, "state", "ready").await;
     }
+    // The replicas cannot be cut at one instant, and a node that misses a commit which another hears
+    // of is rightly not ready. So the chain stands still first.
+    let stop = nix::sys::signal::Signal::SIGSTOP;
+    cluster.of_role(Role::Prover).for_each(|node| devnet.signal(&node.name, stop));
+    let mut last_head = None;
+    let stands_still = async || {
+        let roles = [Role::Ledger, Role::Builder, Role::Rpc];
+        let nodes = Vec::from_iter(roles.into_iter().flat_map(|it| cluster.of_role(it)).cloned());
+        let all: Option<Vec<_>> = devnet.client.node_statuses(&nodes).await.into_iter().collect();
+        let head = all.as_ref()?[0].details.get("head")?.clone();
+        let is_still = all?.iter().all(|status| {
+            let waits = status.details.get("waitingFor").and_then(Value::as_str);
+            status.details.get("head") == Some(&head)
+                && (status.role != Role::Builder || waits.is_some_and(|it| it.contains(" pro")))
+        });
+        let head = is_still.then_some(head);
+        (std::mem::replace(&mut last_head, head) == last_head && is_still).then_some(())
+    };
+    eventually("the chain to wait for a proof", stands_still).await;
     for node in cluster.of_role(Role::Ledger) {
         set_fault(&devnet, &node.name, Some(Fault::cut(cluster.nodes.iter().map(|it| &it.name))))
             .await;
@@ -182,11 +201,16 @@ async fn an_rpc_node_whose_disk_is_stuck_is_not_ready_and_still_takes_sends() {
     until_shown(&devnet, "rpc-1", "state", "not_ready").await;
     // Its queue for the disk fills, and it stops following.
     let has_stopped = async || {
-        let own = ask_first_rpc(&devnet, "eth_syncing", json!([])).await["currentBlock"].take();
-        let own = u64::from_str_radix(own.as_str()?.trim_start_matches("0x"), 16).ok()?;
+        let own_head = async || {
+            let own = ask_first_rpc(&devnet, "eth_syncing", json!([])).await["currentBlock"].take();
+            u64::from_str_radix(own.as_str()?.trim_start_matches("0x"), 16).ok()
+        };
+        let own = own_head().await?;
         let status = devnet.status().await;
         let mut heads = status["nodes"].as_array()?.iter().map(|node| &node["details"]["head"]);
-        heads.any(|head| head.as_u64() > Some(own + 5)).then_some(())
+        // A status can take seconds, in which a node that still follows gets just as far.
+        let are_ahead = heads.any(|head| head.as_u64() > Some(own + 5));
+        (are_ahead && own_head().await == Some(own)).then_some(())
     };
     eventually("it to fall behind", has_stopped).await;
     let price = client.rpc::<U128>("eth_gasPrice", json!([])).await.unwrap().to();
