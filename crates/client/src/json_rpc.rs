@@ -2,7 +2,7 @@
 
 use std::{
     sync::{Arc, Mutex},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use alloy_primitives::{B256, Bytes, keccak256};
@@ -16,11 +16,13 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a ledger replica may be silent before the next is asked as well.
 const HEAD_START: Duration = Duration::from_secs(1);
+const REPEAT_PAUSE: Duration = Duration::from_millis(50);
 const ID: u64 = 1;
 /// `unavailable` and an internal error. Neither tells whether the call took effect.
 const IN_DOUBT: [i64; 2] = [-32010, -32603];
 /// `busy` and `unauthenticated`. They speak of one attempt, and say nothing of another.
-const TURNED_AWAY: [i64; 2] = [-32005, UNAUTHENTICATED];
+const TURNED_AWAY: [i64; 2] = [BUSY, UNAUTHENTICATED];
+const BUSY: i64 = -32005;
 const UNAUTHENTICATED: i64 = -32001;
 /// An rpc node is behind or cut off, and another may know.
 const CANNOT_TELL: i64 = -32002;
@@ -41,6 +43,21 @@ pub enum ClientError {
     InDoubt { method: String, refusal: RpcError },
     #[error("the reply to {method} is not what this release expects: {cause}")]
     Unexpected { method: String, cause: serde_json::Error },
+}
+
+impl ClientError {
+    /// Whether the API tells a client to make the same call again.
+    fn says_to_repeat(&self) -> bool {
+        match self {
+            Self::Unreachable { last, .. } => !last.starts_with("already known"),
+            Self::InDoubt { .. } => true,
+            Self::Refused(it) if it.code == CANNOT_TELL => it.data["reason"] != "damaged",
+            Self::Refused(it) => {
+                it.code == BUSY && (it.data["reason"] == "busy" || it.message.starts_with("busy"))
+            }
+            Self::Unexpected { .. } => false,
+        }
+    }
 }
 
 #[derive(Debug, Deserialize)]
@@ -64,7 +81,7 @@ fn even_if_null<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Box<RawVal
     Box::deserialize(input).map(Some)
 }
 
-fn request(method: &str, params: Value) -> Value {
+fn request(method: &str, params: &Value) -> Value {
     json!({ "jsonrpc": "2.0", "id": ID, "method": method, "params": params })
 }
 
@@ -94,6 +111,8 @@ pub struct JsonRpc {
     preferred: Arc<Mutex<[String; 2]>>,
     /// The key that signs its tokens for rpc nodes, and the chain's ID.
     viewer: Option<(B256, u64)>,
+    /// For how long a call that has no definite answer is made again.
+    patience: Duration,
 }
 
 impl JsonRpc {
@@ -113,12 +132,17 @@ impl JsonRpc {
     fn with(http: reqwest::ClientBuilder) -> anyhow::Result<Self> {
         let http =
             http.no_proxy().connect_timeout(CONNECT_TIMEOUT).timeout(CALL_TIMEOUT).build()?;
-        Ok(Self { http, preferred: Arc::default(), viewer: None })
+        Ok(Self { http, preferred: Arc::default(), viewer: None, patience: Duration::ZERO })
     }
 
     /// For a private chain.
     pub fn viewing_as(&self, key: B256, chain_id: u64) -> Self {
         Self { viewer: Some((key, chain_id)), ..self.clone() }
+    }
+
+    /// Its calls are repeated unchanged while the API says to, until `patience` has passed.
+    pub fn repeating_for(&self, patience: Duration) -> Self {
+        Self { patience, ..self.clone() }
     }
 
     fn as_viewer(&self, request: reqwest::RequestBuilder) -> reqwest::RequestBuilder {
@@ -135,11 +159,29 @@ impl JsonRpc {
         method: &str,
         params: Value,
     ) -> anyhow::Result<Result<T, RpcError>> {
-        let request = self.as_viewer(self.http.post(url)).json(&request(method, params));
+        let request = self.as_viewer(self.http.post(url)).json(&request(method, &params));
         Ok(match answer(request.send().await?).await? {
             Ok(result) => Ok(serde_json::from_str(result.get())?),
             Err(error) => Err(error),
         })
+    }
+
+    /// The first definite answer. It asks each endpoint once, unless it is [`Self::repeating_for`].
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        urls: &[String],
+        token: Option<&str>,
+        method: &str,
+        params: Value,
+    ) -> Result<T, ClientError> {
+        let end = Instant::now() + self.patience;
+        loop {
+            match self.call_each(urls, token, method, &params).await {
+                Err(error) if error.says_to_repeat() && Instant::now() < end => {}
+                answer => return answer,
+            }
+            tokio::time::sleep(REPEAT_PAUSE).await;
+        }
     }
 
     /// Tries each endpoint at most once, until one gives a definite answer.
@@ -147,12 +189,12 @@ impl JsonRpc {
     /// A call with a token is for Harrowgate. Its replicas all answer alike and apply a command
     /// once, so the call starts at the one that last answered, and does not wait out a silent one.
     /// Rpc nodes may lag one another, so they are tried one at a time, in order.
-    pub async fn call<T: DeserializeOwned>(
+    async fn call_each<T: DeserializeOwned>(
         &self,
         urls: &[String],
         token: Option<&str>,
         method: &str,
-        params: Value,
+        params: &Value,
     ) -> Result<T, ClientError> {
         let is_read = token.is_some() && params[0].get("commandId").is_none();
         // Only a refusal that Harrowgate has recorded under a command's ID also ends its other copies.
@@ -301,6 +343,36 @@ mod tests {
             let alone = call(&rpc, &urls[..1]).await;
             assert!(matches!(alone, Err(ClientError::Unreachable { .. })), "{reply}: {alone:?}");
             assert_eq!(call(&rpc, &urls).await.unwrap(), "true", "{reply}");
+        }
+    }
+
+    #[tokio::test]
+    async fn only_an_answer_that_says_so_is_repeated_and_only_by_a_client_that_was_told_to() {
+        let saying = |code, message: &str, reason: &str| {
+            let error = json!({ "code": code, "message": message, "data": { "reason": reason } });
+            json!({ "jsonrpc": "2.0", "id": 1, "error": error })
+        };
+        for (first, is_repeated) in [
+            (saying(-32002, "this node is behind", "behind"), true),
+            (saying(-32005, "busy: ask again shortly", ""), true),
+            (saying(-32010, "in doubt", ""), true),
+            (saying(-32002, "no good copy", "damaged"), false),
+            (saying(-32005, "not reopened", "closed_for_review"), false),
+            (saying(-32010, "already known", ""), false),
+            (saying(-32003, "nonce too low", "nonce_too_low"), false),
+        ] {
+            for patience in [Duration::ZERO, Duration::from_secs(600)] {
+                let reply = Arc::new(Mutex::new(first.clone()));
+                let router = Router::new().fallback(async move || {
+                    Json(std::mem::replace(&mut *reply.lock().unwrap(), result("second")))
+                });
+                let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+                let urls = [format!("http://{}", listener.local_addr().unwrap())];
+                tokio::spawn(axum::serve(listener, router).into_future());
+                let rpc = JsonRpc::new(None).unwrap().repeating_for(patience);
+                let answer = rpc.call::<Value>(&urls, None, "method", json!([])).await;
+                assert_eq!(answer.is_ok(), is_repeated && !patience.is_zero(), "{first}");
+            }
         }
     }
 

@@ -58,6 +58,11 @@ impl Client {
         Ok(Self { cluster: Arc::new(cluster), json_rpc })
     }
 
+    /// See [`JsonRpc::repeating_for`].
+    pub fn repeating_for(&self, patience: Duration) -> Self {
+        Self { cluster: self.cluster.clone(), json_rpc: self.json_rpc.repeating_for(patience) }
+    }
+
     /// Calls Kestrel's JSON-RPC.
     pub async fn rpc<T: DeserializeOwned>(
         &self,

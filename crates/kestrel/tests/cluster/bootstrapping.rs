@@ -3,12 +3,12 @@
 use std::{fs, path::Path};
 
 use alloy_primitives::Address;
-use kestrel::{client::Client, wallet::DEV_KEYS};
+use kestrel::wallet::DEV_KEYS;
 use kestrel_protocol::Role;
 use serde_json::Value;
 
 use crate::{
-    harness::{Devnet, eventually, kestrel, outcome, pay},
+    harness::{Devnet, client_of, eventually, kestrel, outcome, pay},
     hosts::{Hosts, REPLICAS, WORKERS},
     load::Load,
 };
@@ -34,7 +34,7 @@ async fn a_group_whose_volumes_are_all_missing_halts_until_they_return() {
     let bootstrap = async || kestrel(home, &["bootstrap", "--cluster", "deployment"]).await;
     assert!(bootstrap().await.succeeded().contains("Started the chain"));
     assert!(bootstrap().await.succeeded().contains("Nothing to do"));
-    let client = Client::new(cluster.clone()).unwrap();
+    let client = client_of(cluster.clone());
     let load = Load::start(&client).await;
 
     // Each group alone, and then every host at once.

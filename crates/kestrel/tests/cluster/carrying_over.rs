@@ -5,7 +5,7 @@ mod keys;
 use std::{fs, path::PathBuf, time::Duration};
 
 use alloy_primitives::{Address, B256};
-use kestrel::{client::Client, wallet::DEV_KEYS};
+use kestrel::wallet::DEV_KEYS;
 use kestrel_net::files;
 use kestrel_node::cluster::Cluster;
 use kestrel_protocol::{
@@ -16,7 +16,7 @@ use tokio::process::Child;
 
 use crate::{
     banking::field,
-    harness::{Ran, coins, eventually, kestrel, outcome},
+    harness::{Ran, client_of, coins, eventually, kestrel, outcome},
     hosts::{Hosts, REPLICAS, WORKERS},
 };
 
@@ -465,7 +465,7 @@ async fn what_banks_took_back_stays_so_and_what_wallets_drew_can_be_drawn_again(
         fs::remove_dir_all(hosts.home().join("monday")).unwrap();
         run(hosts, "backup monday").await.succeeded();
 
-        let client = Client::new(Cluster::read(&hosts.home().join("deployment")).unwrap()).unwrap();
+        let client = client_of(Cluster::read(&hosts.home().join("deployment")).unwrap());
         for (key, id, amount) in [(DEV_KEYS[0], reduced, 4), (DEV_KEYS[1], spent, 10)] {
             let sent = client.withdraw(key, id.parse().unwrap(), "bank-02", coins(amount)).await;
             assert_eq!(outcome(&client, sent.unwrap().0).await.status, "finalized");
@@ -508,7 +508,7 @@ async fn what_banks_took_back_stays_so_and_what_wallets_drew_can_be_drawn_again(
     }
     let deposit = run(&hosts, &format!("bank --as bank-01 show-deposit {}", ids[5])).await;
     assert_eq!(field(&deposit.succeeded(), "state"), "cancelled");
-    let (client, revoked) = (Client::new(cluster).unwrap(), ids[0].parse().unwrap());
+    let (client, revoked) = (client_of(cluster), ids[0].parse().unwrap());
     let send = async || client.withdraw(DEV_KEYS[2], revoked, "bank-02", coins(10)).await.ok();
     let drawn = outcome(&client, eventually("a send", send).await.0).await;
     assert_eq!(drawn.reason.as_deref(), Some("allocation_revoked"));
@@ -628,7 +628,7 @@ async fn as_owner(hosts: &Hosts, line: String) -> Ran {
 }
 
 async fn draw(hosts: &Hosts, id: &str, amount: u128) {
-    let client = Client::new(Cluster::read(&hosts.home().join("deployment")).unwrap()).unwrap();
+    let client = client_of(Cluster::read(&hosts.home().join("deployment")).unwrap());
     let id = id.parse().unwrap();
     let send = async || client.withdraw(DEV_KEYS[0], id, "bank-02", coins(amount)).await.ok();
     assert_eq!(outcome(&client, eventually("a send", send).await.0).await.status, "finalized");

@@ -11,7 +11,7 @@ use kestrel_protocol::ledger::GetHead;
 use serde_json::Value;
 
 use crate::{
-    harness::{Ran, eventually, kestrel},
+    harness::{Ran, client_of, eventually, kestrel},
     hosts::{Hosts, REPLICAS, WORKERS},
     load::Load,
 };
@@ -34,7 +34,7 @@ async fn copy_out_and_wait(hosts: &Hosts, cluster: &Cluster) {
 }
 
 fn client(hosts: &Hosts) -> Client {
-    Client::new(Cluster::read(&hosts.home().join("deployment")).unwrap()).unwrap()
+    client_of(Cluster::read(&hosts.home().join("deployment")).unwrap())
 }
 
 async fn is_answered(net: &Net) -> bool {

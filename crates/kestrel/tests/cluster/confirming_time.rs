@@ -9,7 +9,7 @@ use kestrel_protocol::Role;
 use tokio::{net::TcpListener, process::Child};
 
 use crate::{
-    harness::{eventually, pay, until_ready},
+    harness::{client_of, eventually, pay, until_ready},
     hosts::{Hosts, REPLICAS, WORKERS},
 };
 
@@ -36,7 +36,7 @@ async fn waiting_after_a_reboot(hosts: &Hosts) -> (Client, Vec<Child>) {
     let cluster = hosts.init(&[("all", &with_time(""))]).await;
     let mut running = hosts.start(&cluster, "all").await;
     // A group that has yet to date an entry is new, and takes the wall clocks as they are.
-    pay(&Client::new(cluster.clone()).unwrap(), DEV_KEYS[1], Address::ZERO).await;
+    pay(&client_of(cluster.clone()), DEV_KEYS[1], Address::ZERO).await;
     Hosts::kill(&mut running).await;
     for replica in cluster.of_role(Role::Ledger).chain(cluster.of_role(Role::Log)) {
         fs::write(replica.data_dir.join("raft/clock"), "of another boot").unwrap();
@@ -44,7 +44,7 @@ async fn waiting_after_a_reboot(hosts: &Hosts) -> (Client, Vec<Child>) {
     tokio::time::sleep(OUTAGE).await;
     let running = hosts.spawn(&cluster, "all");
     until_status_says(hosts, "confirm-time").await;
-    (Client::new(cluster).unwrap(), running)
+    (client_of(cluster), running)
 }
 
 async fn goes_on(client: &Client) {

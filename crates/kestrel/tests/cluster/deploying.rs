@@ -3,7 +3,7 @@
 use std::fs;
 
 use alloy_primitives::{Address, U256};
-use kestrel::{client::Client, wallet::DEV_KEYS};
+use kestrel::wallet::DEV_KEYS;
 use kestrel_net::files;
 use kestrel_node::{cluster::Cluster, config::Config};
 use kestrel_protocol::{Genesis, Role};
@@ -12,7 +12,7 @@ use tempfile::TempDir;
 
 use crate::{
     bootstrapping::stalled_saying,
-    harness::{coins, eventually, kestrel, pay},
+    harness::{client_of, coins, eventually, kestrel, pay},
     hosts::{Hosts, REPLICAS, WORKERS, init, own_keys, own_tokens},
 };
 
@@ -69,7 +69,7 @@ async fn nodes_join_and_leave_a_running_deployment() {
     let _core = hosts.start(&cluster, "core").await;
     let leaving = hosts.start(&cluster, "old").await;
     assert!(cluster.rpc[0].starts_with("https://"));
-    pay(&Client::new(cluster).unwrap(), DEV_KEYS[0], payee).await;
+    pay(&client_of(cluster), DEV_KEYS[0], payee).await;
 
     let cluster = hosts.init(&[core, new, old]).await;
     let _new = hosts.start(&cluster, "new").await;
@@ -79,7 +79,7 @@ async fn nodes_join_and_leave_a_running_deployment() {
         cluster.of_role(Role::Builder).map(|node| &node.name).collect::<Vec<_>>(),
         ["builder-2"]
     );
-    let client = Client::new(cluster).unwrap();
+    let client = client_of(cluster);
     pay(&client, DEV_KEYS[0], payee).await;
     let balance: U256 = client.rpc("eth_getBalance", json!([payee, "latest"])).await.unwrap();
     assert_eq!(balance, coins(2));

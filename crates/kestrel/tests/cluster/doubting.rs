@@ -3,14 +3,13 @@
 use std::fs;
 
 use alloy_primitives::B256;
-use kestrel::client::Client;
 use kestrel_protocol::{Role, SecretKey};
 use serde_json::json;
 use tokio::net::TcpSocket;
 
 use crate::{
     banking::field,
-    harness::{Devnet, eventually, kestrel},
+    harness::{Devnet, client_of, eventually, kestrel},
     hosts::{Hosts, REPLICAS, WORKERS},
 };
 
@@ -118,7 +117,7 @@ async fn status_fails_while_an_rpc_node_cannot_use_the_second_store() {
     let config = fs::read_to_string(&rpc.config).unwrap();
     fs::write(&rpc.config, config.replace("/second", "/unmounted")).unwrap();
     let _nodes = hosts.start(&cluster, "all").await;
-    let client = Client::new(cluster.clone()).unwrap();
+    let client = client_of(cluster.clone());
     let problem = async || client.node_status(rpc).await?.details.remove("archiveProblem");
     eventually("the rpc node tries the store", problem).await;
     let status = hosts.run(&["status"]).await;

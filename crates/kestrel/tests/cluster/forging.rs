@@ -137,8 +137,8 @@ async fn forged_senders_and_malformed_batches_are_void_and_the_true_copies_still
     append_unchecked(&net, &[("rpc-2", PackedTxs::pack(&[forged])), ("rpc-1", malformed)]).await;
 
     for tx in [&withdrawal, &payment] {
-        let sent: B256 = client.rpc("eth_sendRawTransaction", json!([tx.raw])).await.unwrap();
-        assert_eq!(sent, tx.hash);
+        let sent = client.json_rpc.send_transaction(&client.cluster.rpc, tx.raw.clone()).await;
+        assert_eq!(sent.unwrap(), tx.hash);
     }
     for tx in [&withdrawal, &payment] {
         assert_eq!(outcome(client, tx.hash).await.status, "finalized");

@@ -14,7 +14,7 @@ use kestrel_raft::{
 use serde_json::json;
 
 use crate::{
-    harness::{Devnet, Ran, coins, eventually, kestrel, pay, until_ready},
+    harness::{Devnet, Ran, client_of, coins, eventually, kestrel, pay, until_ready},
     hosts::{Hosts, REPLICAS, WORKERS},
 };
 
@@ -37,7 +37,7 @@ async fn paid(client: &Client) -> U256 {
 }
 
 async fn until_all_are_ready(cluster: &Cluster) {
-    let client = Client::new(cluster.clone()).unwrap();
+    let client = client_of(cluster.clone());
     for node in &cluster.nodes {
         until_ready(&client, node).await;
     }
@@ -73,7 +73,7 @@ async fn recover_refuses_to_pass_over_a_newcomers_log_and_the_way_that_it_names_
     run(&hosts, &["bootstrap"]).await.succeeded();
     layout.push(("d", REPLICAS));
     let cluster = hosts.init(&layout).await;
-    let (net, client) = (cluster.operator_net().unwrap(), Client::new(cluster.clone()).unwrap());
+    let (net, client) = (cluster.operator_net().unwrap(), client_of(cluster.clone()));
     for role in GROUPS {
         let first_step = Replace { old: format!("{role}-3"), new: format!("{role}-4") };
         let is_joining = async || {
@@ -119,7 +119,7 @@ async fn recover_refuses_to_pass_over_a_newcomers_log_and_the_way_that_it_names_
         fs::remove_dir_all(&node.data_dir).unwrap();
     }
     let _running = ["d", "a", "b", "workers"].map(|host| hosts.spawn(&cluster, host));
-    let client = Client::new(cluster.clone()).unwrap();
+    let client = client_of(cluster.clone());
     until_all_are_ready(&cluster).await;
     crate::restoring::until_review_has_begun(&cluster).await;
     run(&hosts, &["operator", "reopen", "--confirm-end", "--without-archive"]).await.succeeded();

@@ -33,6 +33,9 @@ pub const OLD_HOSTS_OFF: &str = "--old-hosts-off";
 /// No test measures time. This only ends a test that would otherwise hang.
 const TIMEOUT: Duration = Duration::from_secs(120);
 
+/// After a stall of the machine, any node may be behind and any group between leaders for a while.
+const PATIENCE: Duration = Duration::from_secs(30);
+
 /// The smallest cluster that survives the loss of any one process, with quick blocks.
 const SMALL: &[(&str, &str)] = &[
     ("--base-port", "0"),
@@ -55,6 +58,16 @@ pub fn new_home() -> TempDir {
 
 pub async fn permit() -> Seat {
     Seat::take().await
+}
+
+/// A client that repeats a call for as long as the API says to. Its first definite answer counts.
+pub fn client_of(cluster: Cluster) -> Client {
+    Client::new(cluster).unwrap().repeating_for(PATIENCE)
+}
+
+/// For a test of what happens at the first try, or one that expects no definite answer.
+pub fn once(client: &Client) -> Client {
+    client.repeating_for(Duration::ZERO)
 }
 
 pub fn coins(count: u128) -> U256 {
@@ -374,5 +387,5 @@ async fn launch(home: &Path, flags: &[&str]) -> (Child, Client) {
         Cluster::read(&home.join(".kestrel/cluster.json")).ok()
     })
     .await;
-    (process, Client::new(cluster).unwrap())
+    (process, client_of(cluster))
 }

@@ -6,14 +6,13 @@ use std::{
     process::Command,
 };
 
-use kestrel::client::Client;
 use kestrel_ledger::rules::token_hash;
 use kestrel_node::{cluster::Cluster, parent_pipe::ParentPipe, ports::Ports};
 use kestrel_protocol::Role;
 use tempfile::TempDir;
 use tokio::process::Child;
 
-use crate::harness::{KESTREL, Ran, kestrel, new_home, permit, until_ready};
+use crate::harness::{KESTREL, Ran, client_of, kestrel, new_home, permit, until_ready};
 
 pub const REPLICAS: &str = "ledgers = 1\nlogs = 1";
 pub const WORKERS: &str = "builders = 1\nprovers = 1\nrpcs = 1\nverifiers = ['alder']";
@@ -123,7 +122,7 @@ impl Hosts {
 
     /// Starts one host's nodes, and waits for them. If it has the replicas, this bootstraps the chain.
     pub async fn start(&self, cluster: &Cluster, host: &str) -> Vec<Child> {
-        let (children, client) = (self.spawn(cluster, host), Client::new(cluster.clone()).unwrap());
+        let (children, client) = (self.spawn(cluster, host), client_of(cluster.clone()));
         if cluster.of_role(Role::Ledger).any(|node| node.host == host) {
             let folder = cluster.topology.parent().unwrap();
             kestrel(folder, &["bootstrap", "--cluster", "."]).await.succeeded();

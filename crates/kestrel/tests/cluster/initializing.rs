@@ -7,7 +7,7 @@ mod refusing;
 use std::{fs, time::Duration};
 
 use alloy_primitives::{Address, B256};
-use kestrel::{client::Client, wallet::DEV_KEYS};
+use kestrel::wallet::DEV_KEYS;
 use kestrel_net::{Net, Topology, files};
 use kestrel_node::cluster::Cluster;
 use kestrel_protocol::{Role, SecretKey, ledger::GetHead};
@@ -16,7 +16,7 @@ use tempfile::TempDir;
 
 use crate::{
     bootstrapping::stalled_saying,
-    harness::{eventually, kestrel, pay, until_ready},
+    harness::{client_of, eventually, kestrel, pay, until_ready},
     hosts::{Hosts, REPLICAS, WORKERS, init},
     load::Load,
 };
@@ -43,7 +43,7 @@ async fn a_participants_own_key_outlives_its_files_being_copied_out_again() {
     let public = B256::from(SecretKey::from(seed).public()).to_string();
     let asked = hosts.run(&["operator", "set-confirmer", "alder", &public]).await;
     hosts.approve(&asked, &["--unchecked"]).await.succeeded();
-    let client = Client::new(cluster.clone()).unwrap();
+    let client = client_of(cluster.clone());
     let load = Load::start(&client).await;
     pay(&client, DEV_KEYS[0], PAYEE).await;
 
@@ -63,7 +63,7 @@ async fn a_voter_leaves_the_topology_only_after_it_is_replaced_or_given_up() {
     let (home, cluster) = (hosts.home(), hosts.init(&layout).await);
     let mut running: Vec<_> = layout.iter().map(|(host, _)| hosts.spawn(&cluster, host)).collect();
     kestrel(home, &["bootstrap", "--cluster", "deployment"]).await.succeeded();
-    let client = Client::new(cluster.clone()).unwrap();
+    let client = client_of(cluster.clone());
     let load = Load::start(&client).await;
     let addresses = || {
         let nodes = Topology::read(&cluster.topology).unwrap().nodes;
@@ -160,7 +160,7 @@ async fn a_replica_is_replaced_on_its_own_machine_through_a_second_entry_for_tha
     let rest = format!("ledgers = 1\n{WORKERS}");
     let cluster = hosts.init(&[("a", &rest), ("a-2", "logs = 1")]).await;
     assert_eq!(Vec::from_iter(cluster.of_role(Role::Log).map(|node| &node.name)), ["log-2"]);
-    pay(&Client::new(cluster).unwrap(), DEV_KEYS[0], PAYEE).await;
+    pay(&client_of(cluster), DEV_KEYS[0], PAYEE).await;
 }
 
 #[tokio::test]

@@ -17,7 +17,7 @@ use crate::{
     auditing::chain_with_history,
     following::{ONE_OF_EACH, pay_until_saved},
     forging::append,
-    harness::{Devnet, coins, eventually, outcome},
+    harness::{Devnet, coins, outcome, pay},
     upgrading::{
         assert_answers_as_before, restore_everything, save_answers, start_on_fixture, write_fixture,
     },
@@ -71,16 +71,7 @@ pub async fn assert_goes_on_with_holds(net: &Devnet, may_last: bool) {
     let refused = refused_withdrawal(accepted_late);
     assert!(client.rpc::<B256>("eth_sendRawTransaction", json!([refused.raw])).await.is_err());
     append(&net.acting_as("rpc-1"), std::slice::from_ref(&refused)).await;
-    // A starved node can lag the log by seconds. It then takes nothing, and asks for another try.
-    let is_behind =
-        |error: &anyhow::Error| error.to_string().contains("busy: this node is behind the log");
-    let send = async || {
-        let sent =
-            client.send(DEV_KEYS[0], Address::repeat_byte(9), coins(1), Default::default()).await;
-        Some(sent).filter(|it| !it.as_ref().is_err_and(is_behind))
-    };
-    let later = eventually("a node that has caught up with the log", send).await.unwrap();
-    assert_eq!(outcome(client, later).await.status, "finalized");
+    pay(client, DEV_KEYS[0], Address::repeat_byte(9)).await;
     let nonce = json!([refused.sender, "latest"]);
     assert_eq!(client.rpc::<U64>("eth_getTransactionCount", nonce).await.unwrap(), U64::ZERO);
     let active = net.status_with("protocolVersion").await["protocolVersion"].as_u64().unwrap();

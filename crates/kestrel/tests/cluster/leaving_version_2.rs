@@ -16,7 +16,7 @@ use crate::{
     auditing::chain_with_history,
     following::ONE_OF_EACH,
     forging::append,
-    harness::{Devnet, eventually, outcome, pay},
+    harness::{Devnet, eventually, once, outcome, pay},
     leaving_version_1::{Outcome, assert_goes_on, write_in_flight},
     upgrading::{restore_everything, start_on_fixture, unpack},
 };
@@ -92,7 +92,9 @@ async fn one_damaged_segment_of_release_0_2_shows_a_stranger_only_what_is_public
         Vec::from_iter(files_under(&net.home().join(ARCHIVE)).into_iter().filter(has_leg));
     let call = async |bank: usize, id| {
         let token = &net.client.cluster.banks[bank].token;
-        net.client.ledger::<Value>(token, "harrowgate_getWithdrawal", json!({ "id": id })).await
+        once(&net.client)
+            .ledger::<Value>(token, "harrowgate_getWithdrawal", json!({ "id": id }))
+            .await
     };
     // The leader mends the segment until it has been dropped.
     let only_that_is_lost = async || {

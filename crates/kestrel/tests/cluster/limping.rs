@@ -237,8 +237,20 @@ async fn an_rpc_node_whose_disk_is_stuck_is_not_ready_and_still_takes_sends() {
     let mut hashes = Vec::new();
     for nonce in 0..40 {
         let raw = wallet::sign(DEV_KEYS[0], TxEip1559 { nonce, ..tx.clone() }).unwrap();
-        let hash = ask_first_rpc(&devnet, "eth_sendRawTransaction", json!([raw])).await;
-        hashes.push(serde_json::from_value(hash).expect("the send is accepted"));
+        let hash = alloy_primitives::keccak256(&raw);
+        // A doubt is let pass only if the node says that the log did not answer.
+        let silences = || crate::following::said(&devnet, "rpc-1", "sends are in doubt");
+        for copy in 0.. {
+            let before = silences();
+            let reply = reply_of_first_rpc(&devnet, "eth_sendRawTransaction", json!([raw])).await;
+            let error = reply["error"]["message"].as_str().unwrap_or_default();
+            if reply["result"] == json!(hash) || copy > 0 && error.starts_with("already known") {
+                break;
+            }
+            assert!(copy < 5 && error.starts_with("in doubt: this node cannot tell"), "{reply}");
+            eventually("a silent log", async || (silences() > before).then_some(())).await;
+        }
+        hashes.push(hash);
         // The node's lag grows meanwhile, to where one that is overloaded turns sends away.
         tokio::time::sleep(Duration::from_millis(150)).await;
     }

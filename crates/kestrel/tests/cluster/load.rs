@@ -7,7 +7,7 @@ use kestrel::{client::Client, wallet::DEV_KEYS};
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 
-use crate::harness::{eventually, outcome};
+use crate::harness::{eventually, once, outcome};
 
 type Acknowledged = Arc<Mutex<Vec<B256>>>;
 
@@ -26,7 +26,7 @@ impl Load {
             allocations: Arc::default(),
             tasks: JoinSet::new(),
         };
-        let (payer, accepted) = (client.clone(), load.transactions.clone());
+        let (payer, accepted) = (once(client), load.transactions.clone());
         load.tasks.spawn(async move {
             for amount in 1_u64.. {
                 let to = Address::repeat_byte(0x10);
@@ -35,7 +35,7 @@ impl Load {
                 pause().await;
             }
         });
-        let (bank, made) = (client.clone(), load.allocations.clone());
+        let (bank, made) = (once(client), load.allocations.clone());
         load.tasks.spawn(async move {
             loop {
                 let allocation = bank.live_allocation(2, 1, U256::ONE).await;

@@ -17,7 +17,7 @@ use serde_json::{Value, from_value, json};
 
 use crate::{
     following::ONE_OF_EACH,
-    harness::{Devnet, eventually, outcome},
+    harness::{Devnet, eventually, once, outcome},
     restoring::restore,
 };
 
@@ -96,8 +96,9 @@ async fn reference(net: &Devnet, last: u64) -> Vec<Arc<Block>> {
 async fn check(net: &Devnet, last: u64) {
     let (client, blocks) = (&net.client, reference(net, last).await);
     eventually("the block leave memory", async || {
-        let proof =
-            client.rpc::<Value>("eth_getProof", json!([Address::ZERO, [], U64::from(last)])).await;
+        let proof = once(client)
+            .rpc::<Value>("eth_getProof", json!([Address::ZERO, [], U64::from(last)]))
+            .await;
         proof.err().filter(|error| error.to_string().contains("missing trie node"))
     })
     .await;

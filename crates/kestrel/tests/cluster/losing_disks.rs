@@ -16,7 +16,7 @@ use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 
-use crate::harness::{Devnet, eventually, outcome, pay};
+use crate::harness::{Devnet, eventually, once, outcome, pay};
 
 const PAYEE: Address = Address::repeat_byte(0xaa);
 
@@ -37,6 +37,7 @@ struct Scene {
 }
 
 async fn keep_busy(client: Client, key: B256, confirmed: Arc<Mutex<Confirmed>>) {
+    let client = once(&client);
     loop {
         if let Ok(hash) = client.send(key, PAYEE, U256::from(1), Bytes::new()).await {
             confirmed.lock().unwrap().accepted.push(hash);

@@ -10,7 +10,7 @@ use kestrel_protocol::{Role, genesis::BulkWallets};
 use serde_json::{Value, json};
 use tokio::{sync::watch, task::JoinHandle};
 
-use crate::harness::{Devnet, coins, eventually, is_running, outcome};
+use crate::harness::{Devnet, coins, eventually, is_running, once, outcome};
 
 const GROUPS: [Role; 2] = [Role::Ledger, Role::Log];
 const HOUR_MS: u64 = 3_600_000;
@@ -29,7 +29,7 @@ struct Acknowledged {
 
 impl Load {
     fn start(client: &Client) -> Self {
-        let (client, (record, acknowledged)) = (client.clone(), watch::channel(Default::default()));
+        let (client, (record, acknowledged)) = (once(client), watch::channel(Default::default()));
         let running = tokio::spawn(async move {
             let key = BulkWallets::dev_key(0);
             loop {

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use crate::{
     archiving::until_logged,
-    harness::{Devnet, coins, eventually, kestrel, outcome, pay},
+    harness::{Devnet, client_of, coins, eventually, kestrel, outcome, pay},
     hosts::{Hosts, REPLICAS, WORKERS},
     restoring::{ask, rotate_leaked_token, until_ended, updates},
 };
@@ -194,7 +194,7 @@ fn for_each_replica(client: &Client) -> impl Iterator<Item = Client> {
     client.cluster.ledger.iter().map(|url| {
         let mut cluster = kestrel_node::cluster::Cluster::clone(&client.cluster);
         cluster.ledger = vec![url.clone()];
-        Client::new(cluster).unwrap()
+        client_of(cluster)
     })
 }
 
@@ -292,7 +292,7 @@ async fn the_only_replicas_move_to_another_host_while_the_chain_runs() {
     let cluster = hosts.init(&layout[..2]).await;
     let (_workers, old) =
         tokio::join!(hosts.start(&cluster, "workers"), hosts.start(&cluster, "old"));
-    let client = Client::new(cluster).unwrap();
+    let client = client_of(cluster);
     pay(&client, DEV_KEYS[0], PAYEE).await;
 
     let cluster = hosts.init(&layout).await;

@@ -3,7 +3,7 @@
 use std::{fs, process::Command, time::Instant};
 
 use alloy_primitives::Address;
-use kestrel::{client::Client, wallet::DEV_KEYS};
+use kestrel::wallet::DEV_KEYS;
 use kestrel_node::cluster::Cluster;
 use kestrel_protocol::Role;
 use kestrel_raft::admin::GroupSurvey;
@@ -11,7 +11,7 @@ use kestrel_retention::RESTORE_LOSS;
 use tokio::process::Child;
 
 use crate::{
-    harness::{eventually, kestrel, pay, until_ready},
+    harness::{client_of, eventually, kestrel, pay, until_ready},
     hosts::{Hosts, REPLICAS, WORKERS},
     load::Load,
 };
@@ -40,7 +40,7 @@ async fn both_groups_grow_to_five_outlast_two_hosts_and_shrink_again_under_load(
     let three = hosts.init(&HOSTS[..4]).await;
     let mut running = Vec::from_iter(HOSTS[..4].iter().map(|(host, _)| hosts.spawn(&three, host)));
     hosts.run(&["bootstrap"]).await.succeeded();
-    let load = Load::start(&Client::new(three).unwrap()).await;
+    let load = Load::start(&client_of(three)).await;
     hosts.run(&["replica", "remove", "log-1"]).await.failed_naming(&["--allow-unsafe"]);
     hosts.run(&["replica", "add", "log-4"]).await.failed_naming(&["lists no", "log-4"]);
 
@@ -61,7 +61,7 @@ async fn both_groups_grow_to_five_outlast_two_hosts_and_shrink_again_under_load(
         hosts.run(&["replica", "remove", &name]).await.succeeded();
     }
     let rest = hosts.init(&[&HOSTS[..1], &HOSTS[3..]].concat()).await;
-    load.verify(&Client::new(rest).unwrap()).await;
+    load.verify(&client_of(rest)).await;
     let listed = members(&hosts).await;
     assert_eq!(listed.lines().count(), 1 + 6, "{listed}");
     let audit = async || Some(hosts.run(&["audit"]).await).filter(|it| it.code != Some(2));
@@ -77,7 +77,7 @@ async fn replace_unheard(hosts: &Hosts) -> (Cluster, Vec<u8>, [Vec<Child>; 4]) {
     let [workers, mut a, b, mut c] =
         ["workers", "a", "b", "c"].map(|host| hosts.spawn(&cluster, host));
     hosts.run(&["bootstrap"]).await.succeeded();
-    let (first, client) = (fs::read(&cluster.topology).unwrap(), Client::new(cluster).unwrap());
+    let (first, client) = (fs::read(&cluster.topology).unwrap(), client_of(cluster));
     for node in &client.cluster.nodes {
         until_ready(&client, node).await;
     }
@@ -134,7 +134,7 @@ async fn a_restore_gives_a_replaced_replica_no_vote() {
     let cluster = hosts.init(&layout).await;
     replicas.extend(hosts.spawn(&cluster, "b"));
     hosts.run(&["replica", "replace", "ledger-1", "ledger-2"]).await.succeeded();
-    let client = Client::new(cluster.clone()).unwrap();
+    let client = client_of(cluster.clone());
     pay(&client, DEV_KEYS[0], Address::ZERO).await;
     hosts.run(&["backup", "monday"]).await.succeeded();
     Hosts::kill(&mut replicas).await;
@@ -172,7 +172,7 @@ async fn start_an_image_of_the_first_host(has_archive: bool, why: &str) {
     let on_a = hosts.copy_out(&first, "a");
     let (_workers, mut a) = (hosts.spawn(&first, "workers"), hosts.spawn(&on_a, "a"));
     hosts.run(&["bootstrap"]).await.succeeded();
-    let client = Client::new(first).unwrap();
+    let client = client_of(first);
     for node in &client.cluster.nodes {
         until_ready(&client, node).await;
     }

@@ -5,10 +5,8 @@
 use std::{fs, path::Path};
 
 use alloy_primitives::{Address, B256, U256};
-use kestrel::{
-    client::{Client, ClientError, JsonRpc},
-    wallet::DEV_KEYS,
-};
+use futures::{StreamExt, stream};
+use kestrel::{client::Client, wallet::DEV_KEYS};
 use kestrel_net::files;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -17,7 +15,7 @@ use tokio::process::Command;
 use crate::{
     auditing::chain_with_history,
     following::{FOLLOWERS, ONE_OF_EACH, pay_until_saved, said},
-    harness::{Devnet, coins, eventually, outcome, pay},
+    harness::{Devnet, coins, outcome, pay},
 };
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
@@ -35,16 +33,10 @@ pub async fn ask(client: &Client, method: &str, params: &Value) -> Value {
     let cluster = &client.cluster;
     let is_ledgers = method.starts_with("harrowgate_");
     let token = is_ledgers.then_some(cluster.operator_token.as_str());
-    let (json_rpc, mut results) = (JsonRpc::new(None).unwrap(), Vec::<Value>::new());
+    let mut results = Vec::<Value>::new();
     for url in if is_ledgers { &cluster.ledger } else { &cluster.rpc } {
-        let answer = async || {
-            match json_rpc.call(std::slice::from_ref(url), token, method, params.clone()).await {
-                // A group on a starved machine can be between leaders.
-                Err(ClientError::Unreachable { .. }) => None,
-                answer => Some(answer.unwrap()),
-            }
-        };
-        results.push(eventually(&format!("{url} answer {method}"), answer).await);
+        let answer = client.json_rpc.call(std::slice::from_ref(url), token, method, params.clone());
+        results.push(answer.await.unwrap_or_else(|error| panic!("{method} at {url}: {error:?}")));
     }
     // An empty block can lengthen the statement between two replicas' answers.
     if method == "harrowgate_getUpdates" {
@@ -60,8 +52,11 @@ pub async fn ask(client: &Client, method: &str, params: &Value) -> Value {
 pub async fn assert_answers_as_before(net: &Devnet) {
     let answers: Vec<Answer> = files::read_json(&net.home().join("answers.json")).unwrap();
     assert!(answers.len() > 20);
-    for Answer { method, params, mut result } in answers {
-        let mut answer = ask(&net.client, &method, &params).await;
+    // The chain grows meanwhile, and each later audit has to replay it all, so this must be brief.
+    let asks =
+        answers.into_iter().map(async |it| (ask(&net.client, &it.method, &it.params).await, it));
+    let mut asked = stream::iter(asks).buffered(16);
+    while let Some((mut answer, Answer { method, params, mut result })) = asked.next().await {
         match method.as_str() {
             // Statements go on, with empty blocks and with a restore.
             "harrowgate_getUpdates" => {

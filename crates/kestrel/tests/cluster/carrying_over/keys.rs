@@ -1,5 +1,6 @@
 //! No key that the lost history had replaced works once Harrowgate has reopened.
 
+use kestrel::client::Client;
 use serde_json::{Value, json};
 
 use super::*;
@@ -32,7 +33,7 @@ async fn new_key(hosts: &Hosts, cluster: &Cluster, nodes: &mut Vec<Child>) -> (S
 }
 
 async fn until_all_are_ready(cluster: &Cluster) {
-    let client = Client::new(cluster.clone()).unwrap();
+    let client = client_of(cluster.clone());
     for node in &cluster.nodes {
         crate::harness::until_ready(&client, node).await;
     }
@@ -48,7 +49,7 @@ async fn until_verifier_answers(client: &Client) {
 #[tokio::test]
 async fn no_key_works_that_was_replaced_while_the_archive_was_away() {
     let (hosts, cluster, mut nodes) = start().await;
-    let client = Client::new(cluster.clone()).unwrap();
+    let client = client_of(cluster.clone());
     let (config, key) = new_key(&hosts, &cluster, &mut nodes).await;
     let leaked = service_keys(&client).await;
     run(&hosts, "backup monday").await.succeeded();
@@ -81,7 +82,7 @@ async fn no_key_works_that_was_replaced_while_the_archive_was_away() {
 #[tokio::test]
 async fn an_account_for_fees_that_only_followers_know_to_be_replaced_must_be_set_again() {
     let (hosts, cluster, mut nodes) = start().await;
-    let client = Client::new(cluster.clone()).unwrap();
+    let client = client_of(cluster.clone());
     run(&hosts, "backup monday").await.succeeded();
     let put_back = take_archive_away(&hosts).await;
     let fees = format!("operator rotate-key fees --address {}", wallet(2));
@@ -119,7 +120,7 @@ async fn reopen_refuses_while_no_verifier_of_a_participant_shows_its_key() {
 #[tokio::test]
 async fn a_verifier_that_has_an_alarm_still_shows_its_key_to_a_review() {
     let (hosts, cluster, mut nodes) = start().await;
-    let client = Client::new(cluster.clone()).unwrap();
+    let client = client_of(cluster.clone());
     run(&hosts, "backup monday").await.succeeded();
     Hosts::kill(&mut nodes).await;
     let (mut own, mut others) = (cluster.clone(), cluster.clone());

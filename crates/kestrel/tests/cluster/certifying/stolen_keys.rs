@@ -3,13 +3,13 @@
 use std::fs;
 
 use alloy_primitives::{Address, B256};
-use kestrel::{client::Client, wallet::DEV_KEYS};
+use kestrel::wallet::DEV_KEYS;
 use kestrel_node::config::Keys;
 use kestrel_protocol::{Role, SecretKey};
 
 use crate::{
     banking::field,
-    harness::{eventually, kestrel, pay},
+    harness::{client_of, eventually, kestrel, pay},
     hosts::{Hosts, REPLICAS, WORKERS},
 };
 
@@ -39,7 +39,7 @@ async fn the_first_secrets_and_a_backup_give_no_key_from_after_a_new_authority()
     let hosts = Hosts::new().await;
     let cluster = hosts.init(&[("all", &format!("{REPLICAS}\n{WORKERS}"))]).await;
     let mut nodes = hosts.start(&cluster, "all").await;
-    let (client, payee) = (Client::new(cluster.clone()).unwrap(), Address::repeat_byte(1));
+    let (client, payee) = (client_of(cluster.clone()), Address::repeat_byte(1));
     let file = |role| cluster.of_role(role).next().unwrap().config.with_file_name("keys.json");
     let secrets = |role| Keys::read(&file(role)).unwrap().secrets;
     let stolen =

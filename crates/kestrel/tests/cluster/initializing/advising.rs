@@ -3,13 +3,12 @@
 use std::fs;
 
 use alloy_primitives::B256;
-use kestrel::client::Client;
 use kestrel_net::files;
 use kestrel_protocol::{Role, SecretKey};
 use serde_json::{Value, json};
 
 use crate::{
-    harness::eventually,
+    harness::{client_of, eventually},
     hosts::{Hosts, REPLICAS, WORKERS},
 };
 
@@ -51,7 +50,7 @@ async fn replicas_that_are_added_to_a_running_group_are_not_counted_as_voters() 
         assert!(said.contains("no vote for ledger-2, ledger-3"), "{said}");
         assert!(!said.contains("no vote for log"), "{said}");
     }
-    let client = Client::new(hosts.init(&layout).await).unwrap();
+    let client = client_of(hosts.init(&layout).await);
     let _new = hosts.spawn(&client.cluster, "new");
     let newcomer = client.cluster.of_role(Role::Ledger).last().unwrap();
     eventually("the newcomer say what it needs", async || {

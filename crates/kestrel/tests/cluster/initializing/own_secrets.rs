@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fs, path::Path};
 
 use alloy_primitives::{Address, B256};
-use kestrel::{client::Client, wallet::DEV_KEYS};
+use kestrel::wallet::DEV_KEYS;
 use kestrel_ledger::rules::token_hash;
 use kestrel_node::config::Keys;
 use kestrel_protocol::Role;
@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use crate::{
     archiving::files_under,
     banking::field,
-    harness::{Ran, kestrel, pay},
+    harness::{Ran, client_of, kestrel, pay},
     hosts::{Hosts, REPLICAS, WORKERS, own_keys, own_tokens},
 };
 
@@ -92,7 +92,7 @@ async fn a_chain_whose_parties_made_their_own_secrets_needs_none_replaced() {
         fs::copy(hosts.home().join(file), verifier.config.with_file_name(file)).unwrap();
     }
     let _nodes = hosts.start(&cluster, "all").await;
-    pay(&Client::new(cluster).unwrap(), DEV_KEYS[0], Address::repeat_byte(1)).await;
+    pay(&client_of(cluster), DEV_KEYS[0], Address::repeat_byte(1)).await;
 
     let run = async |line: &str| hosts.run(&Vec::from_iter(line.split(' '))).await;
     run("bank --as bank-01 balance").await.failed_naming(&["--token-file"]);

@@ -15,7 +15,7 @@ use super::{
 use crate::{
     archiving::{files_under, flip_a_bit},
     following::FOLLOWERS,
-    harness::{Devnet, Ran, coins, eventually, pay},
+    harness::{Devnet, Ran, coins, eventually, once, pay},
 };
 
 const PAYEE: Address = Address::repeat_byte(1);
@@ -238,10 +238,14 @@ async fn after_a_restore_from_a_backup_alone_no_node_gives_a_false_null() {
 
     for hash in [old, B256::repeat_byte(7)] {
         for method in ["eth_getTransactionReceipt", "kestrel_getTransactionStatus"] {
-            match net.client.rpc::<serde_json::Value>(method, json!([hash])).await {
-                Ok(answer) => assert!(hash == old && !answer.is_null(), "{method} gave {answer}"),
-                Err(error) => assert!(error.to_string().contains("does not have block"), "{error}"),
-            }
+            let is_definite = async || {
+                match once(&net.client).rpc::<serde_json::Value>(method, json!([hash])).await {
+                    Ok(it) => assert!(hash == old && !it.is_null(), "{method} gave {it}"),
+                    Err(error) => _ = error.to_string().find("does not have block")?,
+                }
+                Some(())
+            };
+            eventually("an answer, or the word that a block is missing", is_definite).await;
         }
     }
 }

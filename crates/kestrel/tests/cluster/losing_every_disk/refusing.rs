@@ -5,7 +5,10 @@ use std::{collections::BTreeSet, fs, time::Duration};
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, B256, Bytes, TxKind, U256};
 use alloy_sol_types::SolCall;
-use kestrel::wallet::{self, DEV_KEYS};
+use kestrel::{
+    client::ClientError,
+    wallet::{self, DEV_KEYS},
+};
 use kestrel_chain::testing::{Wallet, unsigned, withdraw_input};
 use kestrel_faults::{Control, Fault};
 use kestrel_protocol::{Amendment, Role, gateway::withdrawCall, ledger::GetHead};
@@ -18,7 +21,7 @@ use super::{
 };
 use crate::{
     forging::append,
-    harness::{Devnet, Ran, coins, eventually, outcome, pay},
+    harness::{Devnet, Ran, coins, eventually, once, outcome, pay},
     outlasting::set_fault,
     recovering::until_stored,
     restoring::until_review_has_begun,
@@ -77,8 +80,15 @@ impl Chain {
             .succeeded();
     }
 
+    /// Waits until a node takes it as new. Only its own copy in doubt may make it a repeat.
     async fn send(&self, raw: &Bytes) -> B256 {
-        let send = async || self.net.client.rpc("eth_sendRawTransaction", json!([raw])).await.ok();
+        let client = &self.net.client;
+        let send = async || match once(client).rpc("eth_sendRawTransaction", json!([raw])).await {
+            Err(ClientError::Unreachable { last, .. }) if last.starts_with("in doubt") => {
+                client.json_rpc.send_transaction(&client.cluster.rpc, raw.clone()).await.ok()
+            }
+            sent => sent.ok(),
+        };
         eventually("a send", send).await
     }
 

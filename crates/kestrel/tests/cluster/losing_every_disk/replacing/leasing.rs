@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     following::ONE_OF_EACH,
-    harness::{Devnet, Ran, coins, eventually, pay},
+    harness::{Devnet, Ran, coins, eventually, once, pay},
     losing_every_disk::{
         choosing::{force_naming_nothing, keep_disk},
         destroy, objects, restore_backup,
@@ -31,18 +31,21 @@ const SHORT_LEASE: &[&str] = &["--lease", "5s"];
 async fn reads(net: &Devnet) -> bool {
     // A ledger that is closed for review answers no bank.
     let token = &net.client.cluster.builder_token;
-    net.client.ledger::<Value>(token, "harrowgate_getHead", json!({})).await.is_ok()
+    once(&net.client).ledger::<Value>(token, "harrowgate_getHead", json!({})).await.is_ok()
 }
 
 async fn transfers(net: &Devnet) -> bool {
     let id = rand::random::<u64>().to_string();
     let params = json!({ "commandId": id, "recipient": "bank-02", "amount": "0x1" });
     let token = &net.client.cluster.banks[0].token;
-    net.client.ledger::<Value>(token, "harrowgate_transfer", params).await.is_ok()
+    once(&net.client).ledger::<Value>(token, "harrowgate_transfer", params).await.is_ok()
 }
 
 async fn accepts(net: &Devnet) -> bool {
-    net.client.send(DEV_KEYS[0], Address::repeat_byte(1), coins(1), Bytes::new()).await.is_ok()
+    once(&net.client)
+        .send(DEV_KEYS[0], Address::repeat_byte(1), coins(1), Bytes::new())
+        .await
+        .is_ok()
 }
 
 async fn until_it_transfers(net: &Devnet) {
@@ -110,7 +113,8 @@ async fn take_over(new: &Devnet) {
     for name in REPLICAS {
         new.until_ready(name).await;
     }
-    assert!(reads(new).await);
+    let token = &new.client.cluster.builder_token;
+    new.client.ledger::<Value>(token, "harrowgate_getHead", json!({})).await.unwrap();
 }
 
 /// Has these replicas reach the archive through a link, as if it were a mount. The log rests when idle.
