@@ -597,6 +597,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [Slow syncs, or a lack of CPU, failed reads of the pending state](bugs/a-node-that-could-keep-up-said-it-was-behind.md)
 - [A passing doubt failed the comparison of batches](bugs/a-passing-doubt-failed-the-comparison-of-batches.md)
 - [A pause of the node made filters skip](bugs/a-pause-made-filters-skip.md)
+- [A `Payer` paid a mistyped address](bugs/a-payer-paid-a-mistyped-address.md)
 - [A payment timed out while it waited for its place](bugs/a-payment-timed-out-before-its-place.md)
 - [A filter of pending transactions skipped hashes](bugs/a-pending-filter-skipped-hashes.md)
 - [A `pending` read missed a call that had just been deferred](bugs/a-pending-read-missed-a-newly-deferred-call.md)

@@ -27,6 +27,8 @@ import { PAYEE } from "./fixtures.ts";
 
 /** The bench pays from the first so many wallets, and viem from those after them. */
 const BENCH_WALLETS = 20_000;
+/** A wallet polls for the head this long after its last poll, whatever else it is waiting for. */
+const POLL_MS = 4_000;
 
 interface Call {
   id: number;
@@ -44,10 +46,45 @@ interface Scene {
   /** How often the head is polled depends on the machine's speed. */
   pollsMeanwhile?: boolean;
 }
+type Span = [from: number, to: number];
 interface Take {
   calls: string[];
   times: number[];
+  /** When the node had one of its calls. */
+  relays: Span[];
+  polledAt?: number;
   threw?: string | null;
+}
+
+/** When this process was kept from running. */
+const stalls: Span[] = [];
+let ticked = performance.now();
+function tick() {
+  const [due, now] = [ticked + 10, performance.now()];
+  if (now > due + 10) stalls.push([due, now]);
+  return (ticked = now);
+}
+setInterval(tick, 10).unref();
+
+/** How much of one span the others cover. */
+function covered(spans: Span[], [from, to]: Span) {
+  let sum = 0;
+  for (const [start, end] of [...spans].sort(([a], [b]) => a - b)) {
+    sum += Math.max(0, Math.min(end, to) - Math.max(start, from));
+    from = Math.max(from, end);
+  }
+  return sum;
+}
+
+/** Notes a poll. A scene expects the wallet to have dealt with one head before it asks for the next.
+ * It may not have, if the node or the machine has taken most of the time between them. */
+function isPollEarly(take: Take) {
+  const [last, now] = [take.polledAt, (take.polledAt = tick())];
+  // One that does not even keep the interval always counts.
+  if (last === undefined || now - last < POLL_MS - 20) return false;
+  // So does that of a wallet which has made no other call since, and awaited none.
+  if (take.times.at(-1)! <= last && take.relays.every(([, end]) => end <= last)) return false;
+  return covered([...stalls, ...take.relays], [last, now]) > POLL_MS / 2;
 }
 
 // The bench's checker lets an answer be out of date only if it says so.
@@ -219,7 +256,7 @@ async function startProxy(
   scenes: Scene[],
   others = (body: string) => post(node, body),
 ) {
-  const newTakes = () => scenes.map((): Take => ({ calls: [], times: [] }));
+  const newTakes = () => scenes.map((): Take => ({ calls: [], times: [], relays: [] }));
   const [ofViem, ofBench, addresses] = [newTakes(), newTakes(), [] as string[]];
   const senders: string[] = [];
   const cast = ({ url = "", socket }: IncomingMessage) => {
@@ -238,10 +275,18 @@ async function startProxy(
     }
     const turn = take.calls.filter((it) => it.split(" ")[0] === call.method).length;
     const shown = call.method === "eth_getBlockByNumber" ? call.params! : [];
-    take.calls.push([call.method, ...shown].join(" "));
-    take.times.push(performance.now());
-    const line = scenes[part.index].script[call.method]?.[turn] ?? relayed;
-    await line(out, call, () => post(`${node}/wallet`, body));
+    // An early poll gets the last answer again, which starts nothing, and is left out of the take.
+    const isEarly = call.method === "eth_blockNumber" && isPollEarly(take);
+    if (!isEarly) {
+      take.calls.push([call.method, ...shown].join(" "));
+      take.times.push(call.method === "eth_blockNumber" ? take.polledAt! : performance.now());
+    }
+    const line = scenes[part.index].script[call.method]?.[turn - Number(isEarly)] ?? relayed;
+    await line(out, call, () => {
+      const span: Span = [performance.now(), Infinity];
+      take.relays.push(span);
+      return post(`${node}/wallet`, body).finally(() => (span[1] = performance.now()));
+    });
   });
   proxy.on("upgrade", (incoming: IncomingMessage, socket) => {
     const upstream = connect(Number(new URL(node).port), "127.0.0.1");
@@ -355,8 +400,9 @@ async function compare(t: TestContext, net: Net, program: Program, named: Record
       });
       assert.deepEqual(summary(ofBench[index]), summary(ofViem[index]));
       for (const { times } of [ofViem[index], ofBench[index]]) {
-        // A timer may fire a moment early.
-        assert.ok(times.at(-1)! - times[0] >= leastMs - 20, `it paused less than ${leastMs} ms`);
+        // A timer may fire a moment early, and a stall can have kept the first call waiting.
+        const began = times[0] - covered(stalls, [times[0] - POLL_MS, times[0]]);
+        assert.ok(times.at(-1)! - began >= leastMs - 20, `it paused less than ${leastMs} ms`);
       }
     });
   }
