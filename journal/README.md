@@ -71,6 +71,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | [named-forks](named-forks.md) | Version 1 runs apart, later changes are named flags, and seeded traffic pins old blocks. |  |
 | [standard-contracts](standard-contracts.md) | The rules install the contracts that Ethereum's tools expect, from their published bytecode. |  |
 | [tombstones](tombstones.md) | A refusal leaves a tombstone until its nonce is spent, so that no copy can run. |  |
+| [version-7](version-7.md) | Commit 709bc6a5 counts as a release, so four later changes of the rules moved to version 7, and a recording of that commit guards the rest. |  |
 
 ### Builders and provers
 

@@ -22,7 +22,10 @@ STORED = re.compile(
 # No node uses their types, but some have the names of types that nodes do use.
 BENCH = ("bench", "verdict", "workload")
 # What differs from the last release on purpose. Empty this when the formats are recorded.
-EXCUSED: set[str] = set()
+EXCUSED = {
+    # A review reads the signed heads instead, and needs every node upgraded.
+    *("/follower/GetLastMark", "protocol::GetLastMark"),
+}
 ATTRIBUTE = r"#\[[^\[\]]*\]\s*"
 ITEM = re.compile(
     rf"(?P<attributes>(?:{ATTRIBUTE})*)(?:pub(?:\(\w+\))? )?"

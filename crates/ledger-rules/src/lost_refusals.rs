@@ -32,8 +32,13 @@ impl Ledger {
 
     /// An rpc node has a say in what may run only in a review, or while a log is being recovered that
     /// may have lost expired transactions.
+    fn takes_refusals(&self) -> bool {
+        let awaits_expiries = self.deadlines.is_some() && self.log_forced_s().is_none();
+        self.is_closed() || (awaits_expiries && self.has(Fork::ExpiriesAreListed))
+    }
+
     pub fn is_news(&self, report: &KeepRefused) -> bool {
-        (self.is_closed() || (self.deadlines.is_some() && self.log_forced_s().is_none()))
+        self.takes_refusals()
             && self.has(Fork::RefusalsAreKept)
             && report.after == self.recovery()
             && self.lost_refusals.len() < Amendment::MAX_REFUSED

@@ -86,8 +86,13 @@ impl Ledger {
 
     /// Whether the operator has frozen it, or the ledger has reopened without it.
     pub fn is_frozen(&self, bank: BankId) -> bool {
-        self.account(bank).frozen
-            || !(self.is_closed() || self.has_rejoined(Party::Bank(bank)) || self.is_retired(bank))
+        let is_absent = !self.is_closed() && !self.has_rejoined(Party::Bank(bank));
+        self.account(bank).frozen || (is_absent && !self.rejoins_only_to_read(bank))
+    }
+
+    /// A retired bank has nothing to restrict.
+    pub(super) fn rejoins_only_to_read(&self, bank: BankId) -> bool {
+        self.is_retired(bank) && self.has(Fork::RetiredBanksRejoin)
     }
 
     /// For `kestrel status`.
@@ -129,9 +134,8 @@ impl Ledger {
     }
 
     fn tell_of_freeze(&mut self, party: Party, kind: Kind, tables: &mut dyn Tables) {
-        if matches!(party, Party::Bank(bank) if !self.account(bank).frozen && !self.is_retired(bank))
-            && !self.is_closed()
-        {
+        let is_affected = |bank| !self.account(bank).frozen && !self.rejoins_only_to_read(bank);
+        if matches!(party, Party::Bank(bank) if is_affected(bank)) && !self.is_closed() {
             self.tell_with_operator(party, kind, tables);
             self.book.changes.record(None);
         }

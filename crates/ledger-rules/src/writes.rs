@@ -165,8 +165,9 @@ impl Ledger {
             }
             // A leak must be easy to end, whatever has happened to the bank.
             Action::RemoveReader(ref old) => self.remove_reader(write.party, &old.name, tables),
-            // It has nothing to restrict, and rejoins only to read its books.
-            Action::Rejoin if self.is_retired(bank) && !self.is_spent_first_token(&secret) => {
+            Action::Rejoin
+                if self.rejoins_only_to_read(bank) && !self.is_spent_first_token(&secret) =>
+            {
                 self.rejoin(write.party, secret, tables)
             }
             _ if self.is_retired(bank) => Err(CommandError::BankRetired),

@@ -137,12 +137,20 @@ pub enum Fork {
     /// A chain can have [deadlines](crate::deadline), and a transaction can sign a time by which the
     /// log must accept it.
     Deadlines,
-    /// A transaction that had [reverted](crate::undone::as_reverted) in an undone block may run again, but
-    /// is refused if it would succeed.
-    RevertsAreKept,
     /// A manifest has a digest of when the log accepted each transaction that the block ends, so that
     /// an rpc node's history can keep those times.
     AcceptanceIsKept,
+
+    /// A transaction that had [reverted](crate::undone::as_reverted) in an undone block may run again, but
+    /// is refused if it would succeed.
+    RevertsAreKept,
+    /// After a recovery of the log, Harrowgate lists what had expired, with no review.
+    ExpiriesAreListed,
+    /// The blocks that one stall makes late count as one miss towards a longer grace. Before, those
+    /// that had ended each counted if the builders were away.
+    OneMissPerStall,
+    /// A retired bank can rejoin to read its books, and does not count as frozen until then.
+    RetiredBanksRejoin,
 }
 
 impl Fork {
@@ -199,8 +207,12 @@ impl Fork {
             Self::ReviewOpensNoBlock => 6,
             Self::EveryChainHolds | Self::LogChecksSignatures => 6,
             Self::Rejoining | Self::OwnKeys => 6,
-            Self::Deadlines | Self::RevertsAreKept | Self::AcceptanceIsKept => 6,
+            Self::Deadlines | Self::AcceptanceIsKept => 6,
             Self::ColdTables => 6,
+            Self::RevertsAreKept => 7,
+            Self::ExpiriesAreListed => 7,
+            Self::OneMissPerStall => 7,
+            Self::RetiredBanksRejoin => 7,
         }
     }
 }

@@ -106,6 +106,7 @@ pub struct EndReview {
     /// The newest key that each running verifier has, with its participant.
     pub newest_keys: Vec<(String, PublicKey)>,
     /// From that search's [findings](crate::undone::Findings).
+    #[serde(default)]
     pub lost_fee_account: Option<alloy_primitives::Address>,
 }
 call!(EndReview => (), "/ledger/EndReview", &[Role::Operator]);

@@ -67,4 +67,4 @@ pub use reason::Reason;
 ///
 /// A chain's own version is replicated state, so no state machine may read this while it applies a
 /// command. Calls between nodes and stored files have version numbers of their own.
-pub const VERSION: u32 = 6;
+pub const VERSION: u32 = 7;

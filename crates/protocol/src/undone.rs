@@ -122,6 +122,7 @@ pub struct Findings {
     /// The number and the timestamp of the newest block that has a record, or else of the head.
     pub last: (u64, u64),
     /// A lost history had changed the account for fees to this, and nobody has set one since.
+    #[serde(default)]
     pub lost_fee_account: Option<Address>,
 }
 
@@ -173,4 +174,6 @@ pub enum Gap {
     Silent { nodes: Vec<String> },
     #[error("the journal of {} began after the last block, so the only record of what had expired may be gone", .nodes.join(", "))]
     Emptied { nodes: Vec<String> },
+    #[error("only protocol version 7 can list what had expired; run `kestrel operator activate`")]
+    OldVersion,
 }

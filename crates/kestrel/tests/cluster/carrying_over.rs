@@ -582,7 +582,7 @@ async fn a_chain_restored_at_version_5_reopens_with_no_old_right_once_version_6_
         .succeeded();
     let activate =
         async || Some(run(&hosts, "operator activate").await).filter(|it| it.code == Some(0));
-    assert!(eventually("an activation", activate).await.stdout.contains("version 6 is active"));
+    assert!(eventually("an activation", activate).await.stdout.contains("version 7 is active"));
     assert!(
         run(&hosts, "operator reopen --confirm-end").await.succeeded().contains("yet to rejoin")
     );

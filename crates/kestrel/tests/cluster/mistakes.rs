@@ -71,7 +71,7 @@ async fn a_mistake_in_a_nodes_files_is_named() {
         (config, "version = 1", "version = 9", "version 9"),
         (config, "127.0.0.1:8645", "192.0.2.1:8645", "public.tls"),
         ("genesis.json", "\"chainId\": 7447", "\"chainId\": \"x\"", "params.chainId"),
-        ("genesis.json", "\"version\": 6", "\"version\": 9, \"new\": 1", "version 9"),
+        ("genesis.json", "\"version\": 7", "\"version\": 9, \"new\": 1", "version 9"),
         ("genesis.json", "bank-01", "bank-99", "was edited"),
         ("topology.json", "127.0.0.1:7400", "nowhere", "nodes[0].address"),
         ("nodes/ledger-1/keys.json", "ledgerKey", "proverKey", "secrets.ledgerKey"),

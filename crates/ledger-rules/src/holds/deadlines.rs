@@ -32,10 +32,11 @@ pub(crate) struct DeadlineState {
     is_in_force: bool,
     /// Since a block last committed within its proof and the usual grace.
     recent_misses: u32,
-    /// Where the last miss began. The blocks before that were late in the same stall, if they miss too.
-    missed_from: u64,
     misses: u64,
     spared: Option<Spared>,
+    /// Where the last miss began. The blocks before that were late in the same stall, if they miss too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    missed_from: Option<u64>,
 }
 
 impl DeadlineState {
@@ -45,7 +46,7 @@ impl DeadlineState {
     }
 
     pub fn read(tables: &dyn ReadTables) -> Option<Self> {
-        tables.get(ROOT, ROW).map(|row| *decode::<Extensible<Self>>(&row))
+        tables.get(ROOT, ROW).map(|row| *decode::<Extensible<DeadlineState>>(&row))
     }
 }
 
@@ -121,7 +122,11 @@ impl Ledger {
         let mark_ms = self.mark_ms().unwrap_or(0);
         let late = self.blocks_in_flight().find(|it| it.age_ms.is_some_and(|ms| ms < mark_ms));
         let Some(late) = late else { return };
-        if std::mem::replace(&mut state.missed_from, late.first_entry) <= late.first_entry {
+        let is_new_stall = match self.has(Fork::OneMissPerStall) {
+            true => state.missed_from.replace(late.first_entry) <= Some(late.first_entry),
+            false => !self.awaits_lost_order(),
+        };
+        if is_new_stall {
             state.recent_misses = state.recent_misses.saturating_add(1);
         }
         self.store_deadlines(DeadlineState { misses: state.misses + 1, ..state }, tables);

@@ -178,6 +178,10 @@ impl<'a> Search<'a> {
 
     async fn list(&self, news: News) -> anyhow::Result<Option<Gap>> {
         if !news.hashes.is_empty() {
+            let is_too_old = |it: &Ledger| !it.is_closed() && !it.has(Fork::ExpiriesAreListed);
+            if self.sources.replica.read(|ledger, _| is_too_old(ledger)) {
+                return Ok(Some(Gap::OldVersion));
+            }
             let report = KeepRefused { after: self.review, hashes: news.hashes.clone() };
             self.sources.replica.submit(Command::KeepRefused(report.into()).into()).await?;
             // An rpc node of release 0.5.0 may have taken the room meanwhile.

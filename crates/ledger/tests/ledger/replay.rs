@@ -1,4 +1,4 @@
-//! The Raft entries of releases 0.2.0, 0.3.0 and 0.5.0 give the tables that they gave then, byte for byte.
+//! The Raft entries of releases 0.2.0, 0.3.0 and 0.5.0, and of commit 709bc6a5, give the tables that they gave then, byte for byte.
 //! `migration` does the same for release 0.1.0.
 //!
 //! `fixtures/record.rs` made each fixture under its release. Never make one with a later release: if
@@ -19,6 +19,7 @@ use crate::{
 const RELEASE_0_2: &[u8] = include_bytes!("../fixtures/ledger-0.2.0.bin");
 const RELEASE_0_3: &[u8] = include_bytes!("../fixtures/ledger-0.3.0.bin");
 const RELEASE_0_5: &[u8] = include_bytes!("../fixtures/ledger-0.5.0.bin");
+const VERSION_6: &[u8] = include_bytes!("../fixtures/ledger-709bc6a5.bin");
 
 #[derive(Deserialize)]
 struct Recording {
@@ -43,10 +44,10 @@ enum Event {
 }
 
 /// Returns how many of the blocks that committed had followed the order of lost ones.
-fn replay(recording: &Recording, reload_period: usize) -> usize {
+fn replay(recording: &Recording, officers: &[&'static str], reload_period: usize) -> usize {
     let mut rebuilt = BTreeSet::new();
     let genesis = serde_json::from_str(&recording.genesis_json).unwrap();
-    let mut world = World::load(&genesis, tables_with(&recording.checkpoint));
+    let mut world = World::load_with(&genesis, officers, tables_with(&recording.checkpoint));
     for (count, event) in (1..).zip(&recording.events) {
         match event {
             Event::Entry { now_ms, entry } => {
@@ -74,30 +75,36 @@ fn replay(recording: &Recording, reload_period: usize) -> usize {
     rebuilt.len()
 }
 
-fn assert_replays(fixture: &[u8]) -> usize {
+/// The `officers` had tokens from genesis on, beside the operator.
+fn assert_replays(fixture: &[u8], officers: &[&'static str]) -> usize {
     let mut rebuilt = 0;
     for recording in decode::<Vec<Recording>>(fixture) {
         assert!(matches!(recording.events.last(), Some(Event::Tables(_))));
-        rebuilt += replay(&recording, usize::MAX);
-        replay(&recording, 7);
+        rebuilt += replay(&recording, officers, usize::MAX);
+        replay(&recording, officers, 7);
     }
     rebuilt
 }
 
 #[test]
 fn entries_of_release_0_2_give_its_tables() {
-    assert_replays(RELEASE_0_2);
+    assert_replays(RELEASE_0_2, &[]);
 }
 
 #[test]
 fn entries_of_release_0_3_give_its_tables() {
-    assert_replays(RELEASE_0_3);
+    assert_replays(RELEASE_0_3, &[]);
 }
 
 #[test]
 fn entries_of_release_0_5_give_its_tables() {
-    let rebuilt = assert_replays(RELEASE_0_5);
+    let rebuilt = assert_replays(RELEASE_0_5, &[]);
     assert!(rebuilt >= 10, "the fixture has only {rebuilt} rebuilt blocks");
+}
+
+#[test]
+fn entries_of_version_6_give_its_tables() {
+    assert_replays(VERSION_6, &["approver"]);
 }
 
 /// The variants that a command uses, each as its enum's name and its index.
