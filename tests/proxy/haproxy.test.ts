@@ -58,8 +58,7 @@ async function pay(number: number, through = proxy, onSent = () => {}) {
 }
 
 /** Drains the nodes together, as their host's supervisor would, and starts them again. */
-async function restart(names: string[]) {
-  await net.kestrel("ok-to-stop", ...names);
+async function drain(names: string[]) {
   const nodes = net.cluster.nodes.filter((node) => names.includes(node.name));
   nodes.forEach((node) => process.kill(node.pid, "SIGTERM"));
   await eventually("their end", () =>
@@ -73,6 +72,11 @@ async function restart(names: string[]) {
     restarted.set(node.name, child);
     node.pid = child.pid!;
   }
+}
+
+async function restart(names: string[]) {
+  await net.kestrel("ok-to-stop", ...names);
+  await drain(names);
   await proxy.allUp();
 }
 
@@ -101,6 +105,28 @@ test("rolling restarts fail no call of any payment", async (t) => {
   }
   const reader = createPublicClient({ transport: http(net.url) });
   assert.equal(await reader.getBalance({ address: PAYEE }), BigInt(payments.length));
+});
+
+test("a node that holds calls for longer than its notice answers them all", async () => {
+  const account = privateKeyToAccount(devKey(WALLETS - 1));
+  const wallet = createWalletClient({ account, chain: kestrel, transport: http(net.url) });
+  const { agent, fetchFn } = proxy.stranger(0);
+  const { hash, waits } = await net.whilePaused("prover", async () => {
+    const hash = await wallet.sendTransaction({ to: account.address });
+    const body = JSON.stringify(request("eth_getTransactionReceipt", hash));
+    const wait = () => fetchFn(`${proxy.url}/wallet`, { body }).then((it) => it.status, String);
+    const waits: Promise<unknown>[] = [];
+    await eventually("a call that rpc-1 holds", async () => {
+      waits.push(wait());
+      return (await proxy.nodes())[0].calls >= 4;
+    });
+    await drain(["rpc-1"]);
+    return { hash, waits };
+  });
+  assert.deepEqual(new Set(await Promise.all(waits)), new Set([200]));
+  agent.destroy();
+  await proxy.allUp();
+  await wallet.extend(publicActions).waitForTransactionReceipt({ hash });
 });
 
 test("a wallet that gives up on its calls fails nobody who waits", async () => {

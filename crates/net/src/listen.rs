@@ -4,6 +4,7 @@ use std::{
     collections::{HashMap, VecDeque, hash_map::Entry},
     io,
     net::{IpAddr, SocketAddr},
+    os::fd::AsFd,
     sync::Arc,
     time::Duration,
 };
@@ -53,6 +54,16 @@ impl Bound {
 
     pub fn listen(self) -> Result<TcpListener, SetupError> {
         self.socket.listen(BACKLOG).map_err(|cause| port_error(self.address, self.key, cause))
+    }
+
+    /// Gives two listeners of the one socket, which refuses connections once both are dropped.
+    pub fn listen_twice(self) -> Result<[TcpListener; 2], SetupError> {
+        let listen = || {
+            let first = self.socket.listen(BACKLOG)?;
+            let second = TcpListener::from_std(first.as_fd().try_clone_to_owned()?.into())?;
+            Ok([first, second])
+        };
+        listen().map_err(|cause| port_error(self.address, self.key, cause))
     }
 }
 

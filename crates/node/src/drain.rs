@@ -6,6 +6,7 @@
 
 use std::time::{Duration, Instant};
 
+use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, time::sleep};
 use tokio_util::sync::CancellationToken;
@@ -66,6 +67,9 @@ struct State {
     holds: Vec<(Stage, &'static str)>,
     /// Something has asked for `/ready`, so there may be a balancer to wait for.
     is_watched: bool,
+    /// It has asked in a way that tells a node that drains from one that is dead. Such a balancer ends
+    /// the calls at a node that refuses its check.
+    is_watched_for_death: bool,
     /// When a balancer can be expected to have noticed that the public port is open.
     noticed_at: Option<Instant>,
     are_answers_due: bool,
@@ -139,21 +143,23 @@ impl Drain {
         (state.is_watched || !is_noticed).then_some(is_noticed)
     }
 
-    pub(crate) fn note_probe(&self) {
+    pub(crate) fn note_probe(&self, looks_for_death: bool) {
         // Nothing waits for this to change.
         self.0.send_if_modified(|state| {
             state.is_watched = true;
+            state.is_watched_for_death |= looks_for_death;
             false
         });
     }
 
     /// Runs a public port, which ends once `closing` is cancelled and its connections have gone.
-    pub(crate) fn close_port<F: Future<Output = ()>>(
+    /// `checks` takes its new connections meanwhile, if a balancer would take their refusal for death.
+    pub(crate) fn close_port<F: Future<Output = ()>, C: Future<Output = ()>>(
         &self,
-        port: F,
+        (port, checks): (F, C),
         closing: CancellationToken,
         settings: Settings,
-    ) -> impl Future<Output = ()> + use<F> {
+    ) -> impl Future<Output = ()> + use<F, C> {
         let (drain, notice) = (self.clone(), self.hold("balancers to notice"));
         self.0.send_modify(|state| state.noticed_at = Some(Instant::now() + settings.notice()));
         let close = async move {
@@ -164,8 +170,12 @@ impl Drain {
             let _clients = drain.hold("its clients to leave");
             drop(notice);
             closing.cancel();
-            sleep(HELD_CALLS).await;
-            drain.0.send_modify(|state| state.are_answers_due = true);
+            let checks = drain.0.borrow().is_watched_for_death.then_some(checks);
+            let held_calls = async {
+                sleep(HELD_CALLS).await;
+                drain.0.send_modify(|state| state.are_answers_due = true);
+            };
+            tokio::join!(OptionFuture::from(checks), held_calls);
             std::future::pending().await
         };
         async move {

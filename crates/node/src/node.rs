@@ -226,9 +226,13 @@ impl Node {
         let share =
             if role == Role::Front { FRONT_DESCRIPTOR_SHARE } else { PUBLIC_DESCRIPTOR_SHARE };
         let limits = (self.limits.clone(), share);
-        let (listener, closing) = ((public.port.listen()?, public.tls), CancellationToken::new());
-        let port = kestrel_admission::serve(listener, site, limits, injector, closing.clone());
-        self.net.spawn(self.health.drain().close_port(port, closing, self.drain));
+        let [calls, checks] = public.port.listen_twice()?.map(|it| (it, public.tls.clone()));
+        let (closing, never) = (CancellationToken::new(), CancellationToken::new());
+        let port = kestrel_admission::serve(calls, site, limits, injector.clone(), closing.clone());
+        let limits = (self.limits.clone(), OPS_DESCRIPTOR_SHARE);
+        let site = ops::closing(&self.health).into();
+        let checks = kestrel_admission::serve(checks, site, limits, injector, never);
+        self.net.spawn(self.health.drain().close_port((port, checks), closing, self.drain));
         self.health.set_awaits_port(false);
         Ok(())
     }

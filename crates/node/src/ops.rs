@@ -43,6 +43,11 @@ pub(crate) fn readiness(health: &Health) -> Router {
     Router::new().route("/ready", get(ready).options(ready).with_state(health.clone()))
 }
 
+/// What a closing public port says to a new connection. It runs no call.
+pub(crate) fn closing(health: &Health) -> Router {
+    readiness(health).fallback((StatusCode::SERVICE_UNAVAILABLE, "draining\n"))
+}
+
 /// `/ready` and `/metrics`.
 pub(crate) fn probes(health: &Health) -> Router {
     LazyLock::force(&METRICS);
@@ -74,12 +79,12 @@ pub(crate) async fn report_peers(net: Net, health: Health) {
 }
 
 async fn ready(State(health): State<Health>, uri: Uri) -> (StatusCode, &'static str) {
-    health.drain().note_probe();
     // Only by a 404 can HAProxy tell a node that should finish its calls from one that is frozen.
     let unready = match uri.query() {
         Some("unready=404") => StatusCode::NOT_FOUND,
         _ => StatusCode::SERVICE_UNAVAILABLE,
     };
+    health.drain().note_probe(unready == StatusCode::NOT_FOUND);
     match health.is_in_service() {
         true => (StatusCode::OK, "ready\n"),
         false if health.drain().has_begun() => (unready, "draining\n"),

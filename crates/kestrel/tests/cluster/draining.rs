@@ -125,6 +125,35 @@ async fn a_closing_port_finishes_a_call_in_progress_and_tells_its_clients_to_go(
     assert_eq!(net.exit_code("rpc-1").await, Some(0));
 }
 
+/// HAProxy ends every call at a node that refuses its check.
+#[tokio::test]
+async fn a_closing_port_answers_a_balancers_checks_until_its_last_call_has_ended() {
+    let mut net = Devnet::start(&["--ledgers", "1", "--logs", "1", "--rpcs", "1"]).await;
+    net.set_drain("rpc-1", 0, FOR_EVER).await;
+    let address = net.node("rpc-1").url.clone().unwrap().replace("http://", "");
+    let connect = async || TcpStream::connect(&address).await.unwrap();
+    let check = async || request(&mut connect().await, "GET /ready?unready=404 HTTP/1.1", "").await;
+    check().await;
+    let call = r#"{"jsonrpc":"2.0","id":1,"method":"eth_chainId"}"#;
+    let post = "POST / HTTP/1.1\r\nContent-Type: application/json";
+    let mut caller = connect().await;
+    let head = format!("{post}\r\nExpect: 100-continue\r\nContent-Length: {}\r\n\r\n", call.len());
+    caller.write_all(head.as_bytes()).await.unwrap();
+    caller.read_u8().await.unwrap();
+
+    net.signal("rpc-1", Signal::SIGTERM);
+    let is_closing = async || {
+        request(&mut connect().await, post, call).await.starts_with("HTTP/1.1 503").then_some(())
+    };
+    eventually("a new call turned away", is_closing).await;
+    assert!(check().await.starts_with("HTTP/1.1 404"));
+    caller.write_all(call.as_bytes()).await.unwrap();
+    let mut response = String::new();
+    caller.read_to_string(&mut response).await.unwrap();
+    assert!(response.contains("result"), "{response}");
+    assert_eq!(net.exit_code("rpc-1").await, Some(0));
+}
+
 #[tokio::test]
 async fn a_leader_of_harrowgate_is_replaced_while_it_still_serves() {
     let net = Devnet::start(&[]).await;
