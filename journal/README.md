@@ -610,6 +610,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A rejection outlasted its wallet's patience](bugs/a-rejection-outlasted-its-wallet.md)
 - [A resend was in doubt at every front](bugs/a-resend-was-in-doubt-at-every-front.md)
 - [A revived token activated a protocol version](bugs/a-revived-token-activated-a-version.md)
+- [A rise of the price left a payment unknown for good](bugs/a-rise-of-the-price-left-a-payment-unknown.md)
 - [A scan unpacked 1,024 outcomes of any size](bugs/a-scan-unpacked-a-thousand-outcomes-of-any-size.md)
 - [After an overload, a send in order was told that it was early](bugs/a-send-in-order-was-called-early.md)
 - [A send ran after its resend was turned away](bugs/a-send-ran-after-it-was-turned-away.md)
@@ -756,6 +757,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A forwarded IPv6 address counted as its proxy](bugs/forwarded-address-in-brackets.md)
 - [Half-sent calls could fill a node's memory](bugs/half-sent-calls-filled-memory.md)
 - [A client that hung up stopped everybody's sends](bugs/hang-up-frees-permits.md)
+- [HAProxy cut the held calls of every drain](bugs/haproxy-cut-the-held-calls-of-every-drain.md)
 - [Hoarding banks locked the others out](bugs/hoarders-leave-no-room.md)
 - [HTTP/2 refused headers that HTTP/1.1 took](bugs/http2-headers.md)
 - [`init` could not turn TLS off](bugs/init-could-not-turn-tls-off.md)

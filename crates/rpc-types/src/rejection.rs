@@ -109,7 +109,8 @@ impl Rejection {
         )
     }
 
-    /// For bytes of which the log has no copy, and which it can only take too late.
+    /// For bytes of which the log has no copy, and which it can only take too late. The client packages
+    /// tell it from [`Self::past_deadline`] by its first words.
     pub fn past_accept_before(before_ms: u64, log_ms: u64) -> Self {
         RejectionReason::Expired.because(format!(
             "expired: this transaction had to be accepted before {before_ms} ms, and the chain's \

@@ -10,7 +10,7 @@ use kestrel::{
 };
 use kestrel_chain::blocked;
 use kestrel_faults::{Control, Fault};
-use kestrel_protocol::Role;
+use kestrel_protocol::{Role, deadline::accept_before_entry};
 use serde_json::{Value, json};
 
 use crate::{
@@ -118,7 +118,16 @@ async fn amended_limits_turn_away_new_sends_but_never_the_resend_of_a_payment() 
     for (key, (reason, flaw)) in DEV_KEYS.into_iter().zip(flaws) {
         assert_eq!(ending(&net.client, &signed(key, 0, flaw)).await, "finalized");
         assert_eq!(rejection(&net.client, &signed(key, 1, flaw)).await.unwrap(), reason);
+        // A rejection that lasts comes first, since only that lets a client give the payment up.
+        let late = signed(key, 1, |tx| {
+            flaw(tx);
+            tx.access_list.0.push(accept_before_entry(1));
+        });
+        assert_eq!(rejection(&net.client, &late).await.unwrap(), "expired");
         pay(&net.client, key, SHOP).await;
+        let spent = signed(key, 1, flaw);
+        let is_spent = async || rejection(&net.client, &spent).await.filter(|it| it != reason);
+        assert_eq!(eventually("a lasting rejection", is_spent).await, "nonce_too_low");
     }
     net.client.live_allocation(0, 1, U256::ONE).await.unwrap();
     let refusal = net.client.live_allocation(0, 1, U256::ONE).await.unwrap_err();

@@ -17,7 +17,10 @@ use kestrel_rpc_types::{
 use kestrel_view::{backoff::LetIn, read::open::weight};
 use tokio::sync::OnceCell;
 
-use super::{Judge, check::has_no_coin};
+use super::{
+    Judge,
+    check::{has_no_coin, lasting_rejection},
+};
 
 /// A node that keeps up has read the settled log within this, and needs no search of it.
 const SHORTEST_READING: Duration = Duration::from_millis(300);
@@ -111,9 +114,9 @@ impl<'a> Afresh<'a> {
     async fn judge_all(&self, cases: &mut [&mut Case]) -> Vec<LetIn> {
         let params = self.judge.params();
         for case in cases.iter_mut() {
-            let flaw = validate(&params, &case.tx.record.raw).err();
-            case.verdict =
-                flaw.map_or(Verdict::Suspect, |it| Verdict::Rejected(Rejection::from(it)));
+            let flaw = validate(&params, &case.tx.record.raw).err().map(Rejection::from);
+            case.verdict = flaw
+                .map_or(Verdict::Suspect, |it| Verdict::Rejected(self.lasting_or(it, &case.tx)));
         }
         let mut valid = among(cases, Verdict::is_unjudged);
         if valid.is_empty() {
@@ -140,6 +143,16 @@ impl<'a> Afresh<'a> {
             .flatten()
             .filter(LetIn::is_counted)
             .collect()
+    }
+
+    /// A client can give a payment up only on a rejection that lasts, so that comes before any other.
+    fn lasting_or(&self, flaw: Rejection, tx: &Candidate) -> Rejection {
+        if flaw.reason.basis() != Basis::Rule {
+            return flaw;
+        }
+        let parts = &self.judge.parts;
+        let (view, log_ms) = (parts.blocks.view(), parts.sync.progress.read_ms());
+        lasting_rejection(&view.head().block, log_ms, &tx.record).unwrap_or(flaw)
     }
 
     async fn judge_at(&self, tx: &Candidate, end: Position) -> Result<LetIn> {
