@@ -537,6 +537,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [`status` passed while missing segments waited to be mended](bugs/missing-segments-were-mended-in-silence.md)
 - [With no archive, a new node could not say that a hash is unknown](bugs/no-archive-no-unknown-hash.md)
 - [One stray write made an empty folder the archive](bugs/one-stray-write-seeded-an-empty-archive.md)
+- [`kestrel status` forgot its problems in a stall](bugs/status-forgot-its-problems-in-a-stall.md)
 - [`status` passed over a damaged segment for hours](bugs/status-passed-over-a-damaged-segment.md)
 - [`status` named a lost block of the history, and exited with 0](bugs/status-passed-with-a-hole-in-the-history.md)
 - [The history's scrub took the end of an outage for damage](bugs/the-scrub-took-an-outage-for-damage.md)

@@ -234,6 +234,7 @@ impl Health {
     /// | `keyProblem` | ledger | that it lacks the secret behind a rotated key |
     /// | `archiveTailProblem` | log, ledger | why a restore from the archive would lack its newest records |
     /// | `epoch` | log, ledger | the leader's epoch in the archive |
+    /// | `epochPending` | log, ledger | true unless it leads, and has looked at the epochs since it began to |
     /// | `epochProblem` | log, ledger | that the leader's epoch is contested, or cannot be read |
     /// | `leaseSeconds` | log, ledger | for how long it may serve with no further renewal |
     /// | `leaseProblem` | log, ledger | why a store does not renew its lease, and what to do |

@@ -3,7 +3,7 @@
 //! A node whose config names another place, or whose folder is not shared, would leave a restore only a
 //! part. Comparing URLs would miss the second case.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -15,6 +15,7 @@ use kestrel_node::{
     config::Config,
 };
 use kestrel_protocol::{Role, call};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 const CALL_LIMIT: Duration = Duration::from_secs(10);
@@ -89,10 +90,8 @@ impl Probe {
 
     /// Asks every other node, and returns those whose token is not in `chain`, a chain's folder.
     pub async fn ask_all(&self, net: &Net, chain: &Archive) -> Vec<(String, Unshared)> {
-        let topology = net.topology();
-        let nodes = ROLES.into_iter().flat_map(|role| topology.of_role(role));
-        let asks = nodes.filter(|node| node.name != net.name()).map(|node| async move {
-            Some((node.name.clone(), self.ask(net, node, chain).await.err()?))
+        let asks = others(net).into_iter().map(|node| async move {
+            Some((node.name.clone(), self.ask(net, &node, chain).await.err()?))
         });
         let answers = stream::iter(Vec::from_iter(asks)).buffered(NODES_AT_ONCE);
         answers.collect::<Vec<_>>().await.into_iter().flatten().collect()
@@ -114,38 +113,80 @@ impl Probe {
     }
 }
 
-/// A sentence that names the nodes whose archive is not this leader's. Silence counts for nothing.
-///
-/// Each round has a new token, since an earlier one stays behind when a node moves, and is in any copy
-/// of the archive. After a miss all are asked again, to rule out a race.
-pub(crate) async fn problem(node: &Node) -> Option<String> {
-    let (chain, mut faults) = (node.open_archive().ok()??.apart(), Vec::new());
-    if chain.is_own_second().await == Ok(true) {
-        return Some("its second store is the first under another name, so it has one copy".into());
+/// What the log's leader has found out about the nodes' archives.
+#[derive(Default)]
+pub(crate) struct Sharing {
+    /// What is wrong with its own.
+    own: Mutex<Option<String>>,
+    /// The nodes whose token it has not found.
+    others: Mutex<BTreeMap<String, Unshared>>,
+}
+
+impl Sharing {
+    pub fn forget(&self) {
+        *self.own.lock() = None;
+        self.others.lock().clear();
     }
-    for _ in 0..2 {
-        faults = Probe::new(None).ask_all(&node.net, &chain).await;
-        faults.retain(|(_, why)| !matches!(why, Unshared::Silent(_)));
-        if faults.is_empty() {
-            return None;
+
+    /// Notes each answer as it comes, so that a silent node hides no other.
+    pub async fn check(&self, node: &Node) {
+        let Some(chain) = node.open_archive().ok().flatten().map(Archive::apart) else { return };
+        let own = async {
+            let is_own_second = chain.is_own_second().await == Ok(true);
+            let one_copy = "its second store is the first under another name, so it has one copy";
+            let problem = lost_way(node).await.or(is_own_second.then(|| one_copy.into()));
+            *self.own.lock() = problem;
+        };
+        let others = others(&node.net);
+        self.others.lock().retain(|name, _| others.iter().any(|it| it.name == *name));
+        let checks = Vec::from_iter(others.iter().map(|it| self.compare(&node.net, it, &chain)));
+        tokio::join!(own, stream::iter(checks).buffer_unordered(NODES_AT_ONCE).count());
+    }
+
+    /// Each question has a new token, since an earlier one stays behind when a node moves, and is in any
+    /// copy of the archive. After a miss the node is asked again, to rule out a race.
+    async fn compare(&self, net: &Net, other: &NodeInfo, chain: &Archive) {
+        let ask = async || Probe::new(None).ask(net, other, chain).await;
+        let answer = match ask().await {
+            Err(Unshared::Elsewhere | Unshared::Failed(_)) => ask().await,
+            answer => answer,
+        };
+        match answer {
+            // It may only be paused, so its last answer stands.
+            Err(Unshared::Silent(error)) if error.may_have_applied() => {}
+            // A node that is down stores nothing anywhere.
+            Ok(()) | Err(Unshared::Silent(_)) => _ = self.others.lock().remove(&other.name),
+            // The uploads report an archive that is away for all, and they are sooner to see it return.
+            Err(_) if chain.probe().await.is_err() => {}
+            Err(fault) => _ = self.others.lock().insert(other.name.clone(), fault),
         }
     }
-    // The uploads report an archive that is away for all, and they are sooner to see it return.
-    chain.probe().await.ok()?;
-    let describe = |(name, why)| match why {
-        Unshared::Elsewhere => name,
-        why => format!("{name} ({why})"),
-    };
-    Some(format!(
-        "{} leads, and its archive is not that of {}; give every node the same one",
-        node.name,
-        Vec::from_iter(faults.into_iter().map(describe)).join(", ")
-    ))
+
+    pub fn problem(&self, node: &Node) -> Option<String> {
+        let describe = |(name, why): (&String, &Unshared)| match why {
+            Unshared::Elsewhere => name.clone(),
+            why => format!("{name} ({why})"),
+        };
+        let names = Vec::from_iter(self.others.lock().iter().map(describe)).join(", ");
+        self.own.lock().clone().or((!names.is_empty()).then(|| {
+            format!(
+                "{} leads, and its archive is not that of {names}; give every node the same one",
+                node.name
+            )
+        }))
+    }
+}
+
+/// The other nodes whose roles use the archive.
+fn others(net: &Net) -> Vec<NodeInfo> {
+    let topology = net.topology();
+    let nodes = ROLES.into_iter().flat_map(|role| topology.of_role(role));
+    nodes.filter(|node| node.name != net.name()).cloned().collect()
 }
 
 /// What would keep a restore from finding the archive. A running node has long passed the marks of
 /// earlier moves, and would never notice their loss.
-pub(crate) async fn lost_way(node: &Node) -> Option<String> {
+async fn lost_way(node: &Node) -> Option<String> {
     // A restore reads the config as it is now, and a move changes that without a restart.
     let file = node.config_file.clone();
     let on_disk = blocking(move || Config::read(&file?).ok()?.archive).await;

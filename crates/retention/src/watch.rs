@@ -1,16 +1,20 @@
 //! Tells the operator while a restore from the archive would not work.
+//!
+//! A problem stands until a later check passes, or another term begins. A new leader says that its
+//! status is pending until it has made its own checks.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, future::pending, pin::pin, time::Duration};
 
 use kestrel_node::Node;
 use kestrel_protocol::Role;
-use kestrel_raft::{Machine, Replica};
+use kestrel_raft::{Machine, Replica, Status};
+use parking_lot::Mutex;
 use tokio::{
     sync::watch,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
-use crate::sharing;
+use crate::sharing::Sharing;
 
 /// How often a leader stores what its group has gained.
 pub const PIECE_INTERVAL: Duration = Duration::from_secs(2);
@@ -18,10 +22,17 @@ pub const PIECE_INTERVAL: Duration = Duration::from_secs(2);
 pub const RESTORE_LOSS: Duration = Duration::from_secs(10);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const SHARING_INTERVAL: Duration = Duration::from_secs(10);
+/// How long a node that does not answer keeps a new leader's status pending.
+const SHARING_WAIT: Duration = Duration::from_secs(5);
 
 /// What a leader's uploads and checks have found.
 #[derive(Default)]
-pub struct Watch(watch::Sender<Found>);
+pub struct Watch {
+    found: watch::Sender<Found>,
+    sharing: Sharing,
+    /// The last term in which this replica has compared its archive with the other nodes'.
+    compared_in: Mutex<Option<u64>>,
+}
 
 #[derive(Clone)]
 struct Found {
@@ -32,7 +43,6 @@ struct Found {
     upload: Option<String>,
     check: Option<String>,
     manifest: Option<String>,
-    sharing: Option<String>,
     /// Why each kind of object is not being copied to the second store.
     copies: BTreeMap<&'static str, Option<String>>,
 }
@@ -45,7 +55,6 @@ impl Default for Found {
             upload: None,
             check: None,
             manifest: None,
-            sharing: None,
             copies: BTreeMap::new(),
         }
     }
@@ -53,26 +62,26 @@ impl Default for Found {
 
 impl Watch {
     pub fn current_at(&self, moment: Instant) {
-        self.0.send_modify(|found| {
+        self.found.send_modify(|found| {
             found.has_stored |= moment >= found.current_at;
             found.current_at = found.current_at.max(moment);
         });
     }
 
     pub fn upload_problem(&self, problem: Option<String>) {
-        self.0.send_modify(|found| found.upload = problem);
+        self.found.send_modify(|found| found.upload = problem);
     }
 
     pub fn check_problem(&self, problem: Option<String>) {
-        self.0.send_modify(|found| found.check = problem);
+        self.found.send_modify(|found| found.check = problem);
     }
 
     pub fn manifest_problem(&self, problem: Option<String>) {
-        self.0.send_modify(|found| found.manifest = problem);
+        self.found.send_modify(|found| found.manifest = problem);
     }
 
     pub fn copy_problem(&self, objects: &'static str, problem: Option<String>) {
-        self.0.send_modify(|found| _ = found.copies.insert(objects, problem));
+        self.found.send_modify(|found| _ = found.copies.insert(objects, problem));
     }
 
     /// It is apart from the work, so that an upload which hangs is reported as one that fails is.
@@ -84,31 +93,54 @@ impl Watch {
     }
 
     async fn check_sharing<M: Machine>(&self, node: &Node, replica: &Replica<M>) -> ! {
-        loop {
-            sleep(SHARING_INTERVAL).await;
-            if replica.status().borrow().leading {
-                let problem = sharing::lost_way(node).await.or(sharing::problem(node).await);
-                self.0.send_modify(|found| found.sharing = problem);
+        let mut status = replica.status();
+        while let Ok(term) = status.wait_for(|it| it.leading).await.map(|it| it.term) {
+            self.sharing.forget();
+            let check = async {
+                loop {
+                    let mut round = pin!(self.sharing.check(node));
+                    let has_ended = timeout(SHARING_WAIT, &mut round).await.is_ok();
+                    *self.compared_in.lock() = Some(term);
+                    if !has_ended {
+                        round.await;
+                    }
+                    sleep(SHARING_INTERVAL).await;
+                    replica.status().wait_for(|it| it.leading).await.ok();
+                }
+            };
+            tokio::select! {
+                () = check => {}
+                () = async { _ = status.wait_for(|it| it.term != term).await } => {}
             }
         }
+        pending().await
     }
 
     async fn report<M: Machine>(&self, node: &Node, replica: &Replica<M>) -> ! {
         let failing = metrics::gauge!(format!("kestrel_{}_archive_tail_failing", node.role));
         node.health.set("archivePending", true);
         node.health.set("hasArchive", true);
+        let mut led_in = None;
         loop {
             kestrel_net::next_tick(REPORT_INTERVAL).await;
-            if !replica.status().borrow().leading {
-                self.0.send_replace(Found::default());
+            let Status { leading, term, .. } = *replica.status().borrow();
+            led_in = if leading { Some(term) } else { led_in.filter(|it| *it == term) };
+            if !leading {
+                self.found.send_modify(|found| {
+                    // A leader that has only lost touch for a moment keeps its problems.
+                    let kept = led_in.map(|_| found.clone()).unwrap_or_default();
+                    *found = Found { current_at: Instant::now(), has_stored: false, ..kept };
+                });
             }
-            let found = self.0.borrow().clone();
+            // Any node's problem fails the status, and only a leader would find that one has ended.
+            let found = if leading { self.found.borrow().clone() } else { Found::default() };
+            let has_compared = *self.compared_in.lock() == Some(term);
+            let is_pending = !found.has_stored || node.role == Role::Log && !has_compared;
+            let unshared = self.sharing.problem(node).filter(|_| leading && has_compared);
             node.health.set_age("archiveLagMs", Some(found.current_at.elapsed()));
-            node.health.set("archivePending", (!found.has_stored).then_some(true));
             let behind = Some(found.current_at.elapsed()).filter(|it| *it > RESTORE_LOSS);
             let behind = behind.map(|it| format!("it is {} s behind", it.as_secs()));
-            let problem =
-                found.upload.or(found.check).or(behind).or(found.manifest).or(found.sharing);
+            let problem = found.upload.or(found.check).or(behind).or(found.manifest).or(unshared);
             let problem = problem
                 .map(|why| format!("the {} cannot be restored from the archive: {why}", node.role));
             failing.set(u8::from(problem.is_some()));
@@ -119,6 +151,7 @@ impl Watch {
                 ))
             });
             node.health.set("archiveTailProblem", problem.or(uncopied));
+            node.health.set("archivePending", is_pending.then_some(true));
         }
     }
 }

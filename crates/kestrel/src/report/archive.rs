@@ -21,8 +21,9 @@ pub(super) fn is_unsettled(nodes: &[NodeReport]) -> bool {
 /// could each look well for their first seconds, so `status` waits for this to end.
 fn is_unproved(node: &NodeReport) -> bool {
     let has = |key| node.details.contains_key(key);
-    let is_pending =
-        has("archivePending") || (has("archiveCheckLimitMs") && !has("archiveCheckAgeMs"));
+    let is_pending = has("archivePending")
+        || has("epochPending")
+        || (has("archiveCheckLimitMs") && !has("archiveCheckAgeMs"));
     node.leads() && is_pending && node.detail(REPORTED).is_none()
 }
 

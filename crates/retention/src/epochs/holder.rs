@@ -19,6 +19,8 @@ use super::{
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// It is in the status until a leader has had its first look.
+const PENDING: &str = "epochPending";
 
 /// Asks a group's leader which history it has.
 #[derive(Clone, Serialize, Deserialize)]
@@ -61,25 +63,36 @@ async fn look_while_leading<M: Machine, Reading: Future<Output = Result<Extents,
         ready(leading.borrow().ok_or_else(unknown))
     });
     let (mut tenure, mut report) = (Tenure::default(), Report::default());
+    let mut term = 0;
     loop {
         // A leader that has been deposed, or has yet to apply its own recovery, speaks for nobody.
         let is_leading = replica.status().borrow().leading;
         if !is_leading || replica.barrier_without_permit().await.is_err() {
             led.send_replace(None);
-            report = Report::default();
-            report.publish(node);
+            node.health.set(PENDING, true);
+            Report::default().publish(node);
             sleep(RETRY_PAUSE).await;
             replica.status().wait_for(|status| status.leading).await.ok();
             continue;
+        }
+        // One that has only lost touch for a moment keeps what it has found.
+        let now = replica.status().borrow().term;
+        if std::mem::replace(&mut term, now) != now {
+            report = Report::default();
         }
         let own = read_own();
         led.send_replace(Some(own.timeline));
         match tenure.look(store, &own, extents(), rand::random()).await {
             Ok(standing @ (Standing::Chain(number) | Standing::Contested(number))) => {
+                let is_contested = standing != Standing::Chain(number);
+                // The extents of a long archive take a while to read.
+                if !is_contested && report.problem.is_none() {
+                    node.health.set(PENDING, ());
+                }
                 if tenure.has_just_read() || report.epoch != Some(number) {
                     let extents = extents().await.unwrap_or_default();
                     let past = Past::new(tenure.epochs.clone(), extents);
-                    report = report.next(&past, &own, standing != Standing::Chain(number));
+                    report = report.next(&past, &own, is_contested);
                 }
             }
             Ok(Standing::Replaced(by)) => node.health.raise(replaced(own.timeline, by)),
@@ -99,6 +112,7 @@ async fn look_while_leading<M: Machine, Reading: Future<Output = Result<Extents,
             node.health.raise(is_a_copy(by));
         }
         report.publish(node);
+        node.health.set(PENDING, ());
         sleep(LOOK_INTERVAL).await;
     }
 }

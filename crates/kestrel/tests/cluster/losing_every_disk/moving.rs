@@ -6,6 +6,8 @@ use alloy_primitives::Address;
 use kestrel::wallet::DEV_KEYS;
 use kestrel_archive::Location;
 use kestrel_node::config::Config;
+use kestrel_protocol::Role;
+use nix::sys::signal::Signal;
 
 use super::{
     bring_back, destroy, is_final,
@@ -123,6 +125,34 @@ async fn status_fails_while_a_move_of_the_archive_has_missed_the_rpc_nodes() {
     assert!(fails, "status passed with every rpc node on the old archive");
     move_by_hand(&mut net, "rpc-1").await;
     until_status(&net, 0, "").await;
+}
+
+#[tokio::test]
+async fn status_keeps_failing_through_a_stall_and_an_election_while_the_archive_is_not_shared() {
+    let mut net = half_moved().await;
+    for is_election in [false, true, false, true] {
+        until_status(&net, 1, "its archive is not that of ledger-1").await;
+        let leader = net.leader(Role::Log).await;
+        if is_election {
+            net.kill(&leader).await;
+            net.restart(&leader);
+        } else {
+            let followers = ["log-1", "log-2", "log-3"].into_iter().filter(|it| *it != leader);
+            followers.clone().for_each(|name| net.signal(name, Signal::SIGSTOP));
+            let is_out_of_touch = async || {
+                let details = net.client.node_status(net.node(&leader)).await?.details;
+                (details["leader"] == false && details.contains_key("archivePending")).then_some(())
+            };
+            eventually("the leader to lose touch", is_out_of_touch).await;
+            followers.for_each(|name| net.signal(name, Signal::SIGCONT));
+        }
+        let names_it = async || {
+            let ran = net.run(&["status"]).await;
+            assert_eq!(ran.code, Some(1), "the status has forgotten its problem: {ran:?}");
+            ran.stdout.find("its archive is not that of")
+        };
+        eventually("the problem again", names_it).await;
+    }
 }
 
 #[tokio::test]
