@@ -209,6 +209,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | [a-request-for-a-few-microseconds](a-request-for-a-few-microseconds.md) | The port speaks HTTP/2 itself, a connection counts its own reserve, and a front gathers reads of accounts. |  |
 | [a-result-before-the-block](a-result-before-the-block.md) | Report the pending block's results as events, and take one back only when execution fails to repeat it. |  |
 | [a-subscriber-that-catches-up](a-subscriber-that-catches-up.md) | `outcomes` can list only some senders, and a node keeps the lists of its last large blocks in memory. |  |
+| [a-verdict-never-changes](a-verdict-never-changes.md) | `settle` and `pay` are one pure state machine in each language, which ends only on what can never change. |  |
 | [an-rpc-node-behind-fronts](an-rpc-node-behind-fronts.md) | An rpc node leaves signatures to the log, overlaps its index's cache misses, and sends a front each long message once. |  |
 | [backlog-of-resends](backlog-of-resends.md) | Banks take turns, and the newest request goes first once the line is stale. | Now part of [one-admission-layer](one-admission-layer.md) |
 | [borrowing-an-index](borrowing-an-index.md) | Manifests commit to their hashes, so a new rpc node can check a peer's index. |  |
@@ -233,7 +234,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | [one-verdict-for-a-send](one-verdict-for-a-send.md) | A send has one verdict and one deadline, and no rejection is given unconfirmed. |  |
 | [outcomes-before-the-commit](outcomes-before-the-commit.md) | A subscriber can get a block's lists while it waits for its commit, and then only its hash. |  |
 | [overrides-and-simulations](overrides-and-simulations.md) | Calls, estimates and simulations share one overlay, and Harrowgate is asked after each simulated call that makes legs. |  |
-| [paying-by-an-id](paying-by-an-id.md) | A payment has one live attempt at a time, in a store that only adds records. |  |
+| [paying-by-an-id](paying-by-an-id.md) | A payment has one live attempt at a time, in a store that only adds records. | [a-verdict-never-changes](a-verdict-never-changes.md), for how a store is made |
 | [paying-once](paying-once.md) | A payment keeps its nonce until every copy is finally refused. |  |
 | [payout-ids-need-an-underscore](payout-ids-need-an-underscore.md) | A new payout ID needs an underscore, and nothing guesses what spreadsheets do. |  |
 | [reads-that-never-go-back](reads-that-never-go-back.md) | A read waits for a shared check of Harrowgate's head, or is marked stale. | At a node that knows it is behind: [old-answers-from-a-cut-off-node](bugs/old-answers-from-a-cut-off-node.md). After a failed check: [no-read-on-a-guess](no-read-on-a-guess.md) |
@@ -600,6 +601,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A passing doubt failed the comparison of batches](bugs/a-passing-doubt-failed-the-comparison-of-batches.md)
 - [A pause of the node made filters skip](bugs/a-pause-made-filters-skip.md)
 - [A `Payer` paid a mistyped address](bugs/a-payer-paid-a-mistyped-address.md)
+- [A `Payer`'s store forgot, or misled](bugs/a-payers-store-forgot-or-misled.md)
 - [A payment timed out while it waited for its place](bugs/a-payment-timed-out-before-its-place.md)
 - [A filter of pending transactions skipped hashes](bugs/a-pending-filter-skipped-hashes.md)
 - [A `pending` read missed a call that had just been deferred](bugs/a-pending-read-missed-a-newly-deferred-call.md)
@@ -615,6 +617,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A scan unpacked 1,024 outcomes of any size](bugs/a-scan-unpacked-a-thousand-outcomes-of-any-size.md)
 - [After an overload, a send in order was told that it was early](bugs/a-send-in-order-was-called-early.md)
 - [A send ran after its resend was turned away](bugs/a-send-ran-after-it-was-turned-away.md)
+- [A slow clock spent a `Payer`'s IDs](bugs/a-slow-clock-spent-a-payers-ids.md)
 - [A WebSocket hid a stale pending read](bugs/a-socket-hid-a-stale-pending-read.md)
 - [A sole send was called a repeat](bugs/a-sole-send-was-called-a-repeat.md)
 - [A stale `null` made viem call a refused payment a success](bugs/a-stale-null-made-a-refusal-a-success.md) (overturned by: [no-read-on-a-guess](no-read-on-a-guess.md))
@@ -639,12 +642,14 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [Saved filters repeated logs on an old disk, and skipped them after a hang-up](bugs/filters-on-old-disks.md)
 - [Log filters skipped events](bugs/filters-that-skipped-logs.md)
 - [New subscriptions waited for others' reads of the archive](bugs/first-statuses-waited-for-the-archive.md)
+- [Forked workers took each other's replies](bugs/forked-workers-took-each-others-replies.md)
 - [Four addresses locked everybody else out](bugs/four-addresses-locked-others-out.md)
 - [Fronts stayed in a drill](bugs/fronts-stayed-in-a-drill.md)
 - [A Go program's subscription replayed every old log](bugs/gos-subscription-replayed-all-logs.md)
 - [Large batches through a front had no deadline, and held up other calls](bugs/large-batches-through-a-front.md)
 - [Lost replies that no node can mend](bugs/lost-replies-that-no-node-can-mend.md) (overturned by: [the client packages](the-client-keeps-the-bytes.md), which mend all three in the client)
 - [Nodes exited when they ran out of descriptors](bugs/nodes-exited-without-descriptors.md)
+- [`not paid` turned into `paid`](bugs/not-paid-turned-into-paid.md)
 - [A node that was cut off gave old answers](bugs/old-answers-from-a-cut-off-node.md) (overturned by: The fix: [no-read-on-a-guess](no-read-on-a-guess.md))
 - [Parsed parameters piled up](bugs/parsed-parameters-piled-up.md)
 - [web3.js got past logs twice](bugs/past-logs-came-twice.md)
@@ -667,6 +672,8 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [`reopen` gave revived tokens back in silence](bugs/reopening-without-a-record.md)
 - [A request that could never apply exited with 0](bugs/requests-that-could-never-apply.md)
 - [A lagging node misjudged sends](bugs/sends-at-a-lagging-node.md)
+- [`settle` gave no verdict beside a node that had it](bugs/settle-gave-no-verdict-beside-a-node-that-had-it.md)
+- [`settle` said `paid` twice for one payment](bugs/settle-said-paid-twice-for-one-payment.md)
 - [Subscriptions skipped final refusals](bugs/skipped-refusals.md)
 - [Pushed statuses went back, and a withdrawal named an older attempt](bugs/statuses-out-of-order.md)
 - [Stock clients misread a simulation and a bad parameter](bugs/stock-clients-misread-two-answers.md)
@@ -677,6 +684,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [The check of order excused too much](bugs/the-check-of-order-excused-too-much.md)
 - [The checker dated a loss too early](bugs/the-checker-dated-a-loss-too-early.md) (overturned by: [published losses](excuses-that-excused-too-much.md), which replace this fix and its test)
 - [The doctor took any error for a missing case](bugs/the-doctor-took-any-error-for-a-missing-case.md)
+- [The ethers provider leaked at each call](bugs/the-ethers-provider-leaked-at-each-call.md)
 - [The wallet guide made a wallet pay twice](bugs/the-guide-made-a-wallet-pay-twice.md)
 - [The lane let more sends wait than the manual allows](bugs/the-lane-overfilled-the-gate.md)
 - [The only rpc node gave old answers when it was cut off](bugs/the-only-rpc-node-was-cut-off.md)

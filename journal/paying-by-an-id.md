@@ -2,6 +2,7 @@
 
 - **Topic:** Wallets and the public ports
 - **Summary:** A payment has one live attempt at a time, in a store that only adds records.
+- **Overturned by:** [a-verdict-never-changes](a-verdict-never-changes.md), for how a store is made
 
 The client packages made one signed transaction safe to repeat. A payment provider still had to save the bytes, resume after a crash, and know when to sign again. The payout example takes 925 lines for that and its books.
 

@@ -1,5 +1,6 @@
 """Batches of JSON-RPC calls. Each batch may reach a different rpc node."""
 
+import secrets
 import time
 from collections.abc import Sequence
 from contextlib import suppress
@@ -36,9 +37,10 @@ class Node:
         self.lower_replies, self.lower_since = 0, 0.0
 
     def post(self, calls: Sequence[Call]) -> list[Any]:
+        first_id = secrets.randbits(52)
         batch: Any = [
-            {"jsonrpc": "2.0", "id": index, "method": method, "params": params}
-            for index, (method, params) in enumerate([*calls, ("kestrel_checkHead", [])])
+            {"jsonrpc": "2.0", "id": own_id, "method": method, "params": params}
+            for own_id, (method, params) in enumerate([*calls, ("kestrel_checkHead", [])], first_id)
         ]
         try:
             response = self.session.post(self.url, json=batch, timeout=self.timeout_s)
@@ -46,9 +48,11 @@ class Node:
             body = response.json()
         except requests.RequestException as error:
             raise NoAnswer(error) from error
-        if not isinstance(body, list) or len(body) != len(batch):
-            raise NoAnswer(body)
-        *replies, check = body
+        # A proxy can bring another request's replies, whose receipts would be of other payments.
+        ids = isinstance(body, list) and [isinstance(it, dict) and it.get("id") for it in body]
+        if ids != [it["id"] for it in batch]:
+            raise NoAnswer(f"this is no reply to the request: {body!s:.200}")
+        *replies, check = list(body)
         head = result(check)
         self.note_recovery(int(head["recovery"], 16))
         if self.must_be_fresh and (head["stale"] or "Kestrel-Stale" in response.headers):
@@ -90,6 +94,10 @@ class Node:
 
     def numbers(self, *calls: Call) -> list[int]:
         return [int(result(reply), 16) for reply in self.replies(calls)]
+
+    def genesis(self) -> str:
+        """Its hash names the chain, since many have the same ID."""
+        return str(result(*self.replies([("eth_getHeaderByNumber", ["0x0"])]))["hash"])
 
     def receipts(self, hashes: Sequence[str]) -> dict[str, Any]:
         """`None` means that the chain has no such receipt."""

@@ -50,12 +50,13 @@ def init(store: Store, node: Node, address: str) -> None:
         ("eth_getTransactionCount", [address, "pending"]),
         ("eth_getBalance", [address, "finalized"]),
     )
+    genesis = node.genesis()
     with store.transaction():
         if store.wallet():
             raise PayoutError("this file has a wallet already")
         if pending != finalized:
             raise PayoutError(f"{address} has transactions in flight: wait until they are final")
-        store.set_wallet(Wallet(address, chain_id, generation, finalized, str(balance)))
+        store.set_wallet(Wallet(address, chain_id, generation, finalized, str(balance)), genesis)
         store.set_recovery(node.recovery)
 
 

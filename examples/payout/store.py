@@ -16,6 +16,8 @@ PRAGMA synchronous = FULL;
 CREATE TABLE IF NOT EXISTS wallet (
     address TEXT, chain_id INTEGER, generation INTEGER, first_nonce INTEGER, opening_balance TEXT
 );
+-- A file that an earlier release made has no row here.
+CREATE TABLE IF NOT EXISTS genesis (hash TEXT NOT NULL);
 -- The values of `kestrel_getRecovery` at which the chain had all that this file holds to be final.
 CREATE TABLE IF NOT EXISTS recoveries (number INTEGER PRIMARY KEY);
 CREATE TABLE IF NOT EXISTS payments (
@@ -114,7 +116,12 @@ class Store:
         row = self.db.execute("SELECT * FROM wallet").fetchone()
         return Wallet(*row) if row else None
 
-    def set_wallet(self, wallet: Wallet) -> None:
+    def genesis(self) -> str | None:
+        row = self.db.execute("SELECT hash FROM genesis").fetchone()
+        return row[0] if row else None
+
+    def set_wallet(self, wallet: Wallet, genesis: str) -> None:
+        self.db.execute("INSERT INTO genesis VALUES (?)", (genesis,))
         self.db.execute("INSERT INTO wallet VALUES (?, ?, ?, ?, ?)", [*asdict(wallet).values()])
 
     def recovery(self) -> int:

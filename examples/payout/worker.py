@@ -50,6 +50,7 @@ log = logging.getLogger("payout")
 class Worker:
     def __init__(self, store: Store, node: Node, account: LocalAccount) -> None:
         self.store, self.node, self.account = store, node, account
+        self.genesis: str | None = None
 
     def run(self) -> None:
         while True:
@@ -87,6 +88,10 @@ class Worker:
     def check(self, wallet: Wallet, chain_id: int, generation: int, pending: int) -> None:
         if (wallet.address, wallet.chain_id) != (self.account.address, chain_id):
             raise PayoutError(f"this file belongs to {wallet.address} on chain {wallet.chain_id}")
+        if named := self.store.genesis():
+            self.genesis = self.genesis or self.node.genesis()
+            if named != self.genesis:
+                raise PayoutError(f"this file belongs to the chain whose genesis is {named}")
         if generation > wallet.generation:
             raise PayoutError("the chain was restored from a backup, which may undo paid payments")
         if pending > self.store.next_nonce():

@@ -3,7 +3,7 @@
 import argparse
 from decimal import Decimal
 
-from kestrel import connect, gateway, send, until_final
+from kestrel import connect, gateway, pay
 from web3 import Web3
 
 parser = argparse.ArgumentParser(description=__doc__)
@@ -13,8 +13,6 @@ args = parser.parse_args()
 
 w3 = connect()
 call = gateway(w3).functions.claim(args.deposit, Web3.to_wei(args.coins, "ether"))
-tx_hash = send(w3, call.build_transaction())
-print(f"accepted {tx_hash.to_0x_hex()}")
-receipt = until_final(w3, tx_hash)
+receipt = pay(w3, call.build_transaction())
 balance = Web3.from_wei(w3.eth.get_balance(receipt["from"]), "ether")
 print(f"claimed in block {receipt['blockNumber']}; the balance is {balance}")

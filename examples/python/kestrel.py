@@ -1,19 +1,13 @@
-"""What a web3.py wallet needs for Kestrel: the gateway, sending once, and waiting for an outcome."""
+"""What a web3.py wallet needs for Kestrel: the gateway, and paying once."""
 
 import json
 import os
+import sys
 from pathlib import Path
 
 from eth_account import Account
 from hexbytes import HexBytes
-from kestrel_client import (
-    PAYMENT_ID_GAS,
-    Connection,
-    KestrelError,
-    KestrelProvider,
-    payment_id,
-    with_deadline,
-)
+from kestrel_client import Connection, KestrelProvider, with_deadline
 from web3 import Web3
 from web3.contract import Contract
 from web3.middleware import SignAndSendRawMiddlewareBuilder
@@ -30,10 +24,6 @@ URL = os.environ.get("ETH_RPC_URL", "http://127.0.0.1:8545")
 CONNECTION = Connection(URL, viewer=ACCOUNT)
 
 
-class Refused(Exception):
-    """The transaction is in no block. It paid no fee, and its nonce is free again."""
-
-
 def connect(provider: BaseProvider | None = None) -> Web3:
     """Asks for the pending nonce at each send, since a refused transaction takes none."""
     w3 = Web3(provider or KestrelProvider(CONNECTION))
@@ -46,26 +36,16 @@ def gateway(w3: Web3) -> Contract:
     return w3.eth.contract(GATEWAY, abi=json.loads(GATEWAY_ABI.read_text()))
 
 
-def send(w3: Web3, transaction: TxParams) -> HexBytes:
-    """Signs once, and sends those bytes until they are accepted or rejected."""
+def pay(w3: Web3, transaction: TxParams) -> TxReceipt:
+    """Signs once, and gives the final receipt. Exits if it can never pay.
+
+    A run that is killed may still pay. The gateway takes no ID twice, so running that again is
+    safe. A plain transfer has no such guard, and needs a `Payer`, which saves what it signs.
+    """
     nonce = w3.eth.get_transaction_count(ACCOUNT.address, "pending")
-    # Without an ID of its own, an equal payment with the same nonce would be taken for this one.
-    own = {
-        "accessList": [*transaction.get("accessList", []), *payment_id()],
-        "gas": transaction["gas"] + PAYMENT_ID_GAS,
-    }
-    signed = ACCOUNT.sign_transaction(with_deadline({**transaction, **own, "nonce": nonce}))
-    try:
-        return HexBytes(CONNECTION.deliver(signed.raw_transaction))
-    except KestrelError as failure:
-        raise RuntimeError(f"keep nonce {nonce} for another try") from failure
-
-
-def until_final(w3: Web3, tx_hash: HexBytes) -> TxReceipt:
-    """An accepted transaction always ends, so never give up and sign it again."""
-    outcome = CONNECTION.outcome(tx_hash)
-    if outcome.status == "refused":
-        raise Refused(outcome.reason)
-    if outcome.status == "reverted":
-        raise RuntimeError("reverted")
-    return w3.eth.get_transaction_receipt(tx_hash)
+    signed = ACCOUNT.sign_transaction(with_deadline({**transaction, "nonce": nonce}))
+    while (end := CONNECTION.settle(signed.raw_transaction)).verdict == "unknown":
+        print(f"{end.hash} may yet pay: {end.cause}", file=sys.stderr)
+    if end.verdict == "not paid":
+        sys.exit(f"not paid: {end.rejection or end.reason}")
+    return w3.eth.get_transaction_receipt(HexBytes(signed.hash))

@@ -3,7 +3,7 @@
 import argparse
 from decimal import Decimal
 
-from kestrel import connect, gateway, send, until_final
+from kestrel import connect, gateway, pay
 from web3 import Web3
 
 parser = argparse.ArgumentParser(description=__doc__)
@@ -17,8 +17,6 @@ w3 = connect()
 # A reference settles once, so running this again cannot pay the same invoice twice.
 reference = w3.keccak(text=args.invoice)
 call = gateway(w3).functions.withdraw(reference, args.allocation, args.recipient)
-tx_hash = send(w3, call.build_transaction({"value": Web3.to_wei(args.coins, "ether")}))
-print(f"accepted {tx_hash.to_0x_hex()}")
-receipt = until_final(w3, tx_hash)
+receipt = pay(w3, call.build_transaction({"value": Web3.to_wei(args.coins, "ether")}))
 (event,) = gateway(w3).events.Withdrawal().process_receipt(receipt)
 print(f"withdrawal 0x{event['args']['id'].hex()} settled in block {receipt['blockNumber']}")

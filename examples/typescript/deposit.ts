@@ -1,7 +1,7 @@
 // Claims a deposit that a bank has made for this wallet on Harrowgate.
 
 import { encodeFunctionData, formatEther, isHash, parseEther } from "viem";
-import { GATEWAY, connect, gatewayAbi, send, untilFinal } from "./kestrel.ts";
+import { GATEWAY, connect, gatewayAbi, pay } from "./kestrel.ts";
 
 const [deposit, coins] = process.argv.slice(2);
 if (!coins || !isHash(deposit)) {
@@ -15,8 +15,6 @@ const data = encodeFunctionData({
   functionName: "claim",
   args: [deposit, parseEther(coins)],
 });
-const hash = await send(wallet, { to: GATEWAY, data });
-console.log(`accepted ${hash}`);
-const block = await untilFinal(wallet, hash);
+const block = await pay(wallet, { to: GATEWAY, data });
 const balance = await wallet.getBalance({ address: wallet.account.address });
 console.log(`claimed in block ${block}; the balance is ${formatEther(balance)}`);

@@ -1,6 +1,5 @@
-// What a viem wallet needs for Kestrel: the chain, the gateway, sending once, and waiting for an outcome.
+// What a viem wallet needs for Kestrel: the chain, the gateway, and paying once.
 
-import { paymentId } from "kestrel-client";
 import { kestrelWallet } from "kestrel-client/viem";
 import {
   type Address,
@@ -49,24 +48,21 @@ export function withdrawalId(sender: Address, reference: Hex) {
   return keccak256(encodeAbiParameters(types, [BigInt(kestrel.id), sender, reference]));
 }
 
-/** Signs once, and sends those bytes until they are accepted or rejected. */
-export async function send(
+/**
+ * Signs once, and gives the block in which the call is final. Throws if it can never pay.
+ *
+ * A run that is killed may still pay. The gateway takes no ID twice, so running that again is safe.
+ * A plain transfer has no such guard, and needs a `Payer`, which saves what it signs.
+ */
+export async function pay(
   wallet: ReturnType<typeof connect>,
   call: { to: Address; data?: Hex; value?: bigint },
 ) {
-  // Without an ID of its own, an equal payment with the same nonce would be taken for this one.
-  const request = await wallet.prepareTransactionRequest({ ...call, accessList: paymentId() });
-  const signed = await wallet.signTransaction(request);
-  return wallet.transport.connection.deliver(signed).catch((cause) => {
-    throw new Error(`keep nonce ${request.nonce} for another try`, { cause });
-  });
-}
-
-/** Returns the block in which a transaction became final. Throws if it was refused or reverted. */
-export async function untilFinal(wallet: ReturnType<typeof connect>, hash: Hex) {
-  // An accepted transaction always ends, so never give up and sign it again: both could settle.
-  const outcome = await wallet.transport.connection.outcome(hash);
-  if (outcome.status === "refused") throw new Error(`refused: ${outcome.reason}`);
-  if (outcome.status === "reverted") throw new Error("reverted");
-  return outcome.blockNumber;
+  const signed = await wallet.signTransaction(await wallet.prepareTransactionRequest(call));
+  for (;;) {
+    const end = await wallet.transport.connection.settle(signed);
+    if (end.verdict === "paid") return end.blockNumber;
+    if (end.verdict === "not paid") throw new Error(`not paid: ${end.rejection ?? end.reason}`);
+    console.error(`${end.hash} may yet pay: ${end.cause.message}`);
+  }
 }

@@ -1,7 +1,7 @@
 // Pays a bank on Harrowgate, out of an allocation that it has accepted.
 
 import { type Hex, encodeFunctionData, isHash, keccak256, parseEther, toHex } from "viem";
-import { GATEWAY, connect, gatewayAbi, send, untilFinal, withdrawalId } from "./kestrel.ts";
+import { GATEWAY, connect, gatewayAbi, pay, withdrawalId } from "./kestrel.ts";
 
 const [allocation, recipient, coins, invoice] = process.argv.slice(2);
 if (!invoice || !isHash(allocation)) {
@@ -17,9 +17,7 @@ const data = encodeFunctionData({
   functionName: "withdraw",
   args: [reference, allocation, recipient],
 });
-const hash = await send(wallet, { to: GATEWAY, data, value: parseEther(coins) });
-console.log(`accepted ${hash}`);
-const block = await untilFinal(wallet, hash);
+const block = await pay(wallet, { to: GATEWAY, data, value: parseEther(coins) });
 console.log(
   `withdrawal ${withdrawalId(wallet.account.address, reference)} settled in block ${block}`,
 );

@@ -4,14 +4,14 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { keccak256, toHex } from "viem";
 import { getWebSocketRpcClient } from "viem/utils";
-import { connect, untilFinal } from "../../examples/typescript/kestrel.ts";
+import { connect, pay as payOnce } from "../../examples/typescript/kestrel.ts";
 import { devKey, post, request, startDevnet } from "../devnet.ts";
 import { PAYEE } from "./fixtures.ts";
 
 const net = await startDevnet();
 const { ledger, operatorToken, builderToken, banks, token } = net.cluster;
 const wallet = connect(net.url, devKey(0));
-const pay = async () => untilFinal(wallet, await wallet.sendTransaction({ to: PAYEE, value: 1n }));
+const pay = () => payOnce(wallet, { to: PAYEE, value: 1n });
 const {
   hash: blockHash,
   transactions: [hash],

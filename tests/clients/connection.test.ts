@@ -17,7 +17,7 @@ interface Subject {
   deliver(signed: string): Promise<unknown>;
   outcome(hash: string): Promise<unknown>;
   /** Gives the verdict, and its block or its reason. */
-  settle(signed: string, timeoutMs?: number, isResumed?: boolean): Promise<string>;
+  settle(signed: string, timeoutMs?: number): Promise<string>;
 }
 type Settings = Required<Omit<Options, "viewer" | "chainId" | "tokenLifeMs">> & {
   viewerKey?: Hex;
@@ -47,8 +47,8 @@ const PACKAGES: Record<string, (urls: string[], settings: Settings) => Promise<S
         const { hash: _, blockNumber, ...rest } = await connection.outcome(hash);
         return { ...rest, blockNumber: Number(blockNumber) };
       },
-      async settle(signed, timeoutMs, isResumed) {
-        const fate = await connection.settle(signed, { timeoutMs, isResumed });
+      async settle(signed, timeoutMs) {
+        const fate = await connection.settle(signed, { timeoutMs });
         if (fate.verdict === "unknown") return fate.verdict;
         return `${fate.verdict} ${fate.verdict === "paid" ? fate.blockNumber : fate.reason}`;
       },
@@ -68,8 +68,7 @@ const PACKAGES: Record<string, (urls: string[], settings: Settings) => Promise<S
       request: (method, ...params) => call("request", method, params),
       deliver: (signed) => call("deliver", signed),
       outcome: (hash) => call("outcome", hash),
-      settle: (signed, timeoutMs = PATIENCE_MS, isResumed = false) =>
-        call("settle", signed, timeoutMs, isResumed),
+      settle: (signed, timeoutMs = PATIENCE_MS) => call("settle", signed, timeoutMs),
     };
   },
 };
@@ -92,6 +91,11 @@ const LOSSES: Record<string, () => Reply> = {
   "HTTP 502": () => http(502),
   "a page of HTML": () => new Response("<html>"),
   "JSON that is no reply": () => Response.json({ ok: true }),
+  "another request's result": () => result("0x9", {}, 2),
+  "another request's rejection": () =>
+    Response.json({ id: 2, error: { code: -32003, message: "", data: { reason: "blob" } } }),
+  "a rejection with no ID": () =>
+    Response.json({ id: null, error: { code: -32003, message: "", data: { reason: "blob" } } }),
   "-32002": () => failure(-32002, "behind"),
   "-32603": () => failure(-32603, "cannot read its disk"),
   "a withheld reply": () => failure(-32005, "limit exceeded: too many replies; ask again shortly"),
@@ -164,6 +168,26 @@ for (const [language, connect] of Object.entries(PACKAGES)) {
       const before = hung;
       assert.equal(await node.request("eth_chainId"), "Bearer x");
       assert.ok(before > 0 && hung === before);
+    });
+
+    test("so is one that outlasts only the caller's own limit", async (t) => {
+      const final = result.bind(null, {
+        status: "finalized",
+        result: "success",
+        blockNumber: "0x7",
+      });
+      const first = await serve(t, () => "hang");
+      const second = await serve(t, ({ method }) => (method === SEND ? known() : final()));
+      const node = await connect([first, second], USUAL);
+      await eventually("a verdict", async () => (await node.settle(SIGNED, 500)) === "paid 7");
+    });
+
+    test("no two requests have the same ID", async (t) => {
+      const seen = new Set();
+      const url = await serve(t, ({ body }) => result(seen.add(JSON.parse(body).id).size));
+      for (const count of [1, 2, 3]) {
+        assert.equal(await (await connect([url], USUAL)).request("eth_chainId"), count);
+      }
     });
 
     test("a definite error is given at once, whole", async (t) => {
@@ -410,8 +434,8 @@ for (const [language, connect] of Object.entries(PACKAGES)) {
         "not paid expired": { status: "expired" },
       };
       for (const [verdict, end] of Object.entries(ends)) {
-        const statuses = [...open.splice(0), end].map((status) => result(status, STALE));
-        const node = await scripted(t, [result(HASH), ...statuses]);
+        const statuses = open.splice(0).flatMap((it) => [result(it), result(it, STALE)]);
+        const node = await scripted(t, [result(HASH), ...statuses, result(end, STALE)]);
         assert.equal(await node.settle(SIGNED), verdict);
       }
     });
@@ -421,16 +445,24 @@ for (const [language, connect] of Object.entries(PACKAGES)) {
       assert.equal(await node.settle(SIGNED), "not paid expired");
     });
 
-    test("a rejection that may not last settles nothing while a copy may be on its way", async (t) => {
+    test("a rejection that may pass settles nothing, since a repeat may pay", async (t) => {
       const poor = () => rejected("insufficient_funds");
-      assert.equal(
-        await (await scripted(t, [poor()])).settle(SIGNED),
-        "not paid insufficient_funds",
-      );
-      const lost = await scripted(t, ["reset", poor(), rejected("expired")]);
-      assert.equal(await lost.settle(SIGNED), "not paid expired");
-      const resumed = await scripted(t, [poor(), rejected("expired")]);
-      assert.equal(await resumed.settle(SIGNED, PATIENCE_MS, true), "not paid expired");
+      const never = await scripted(t, [poor(), result(null), rejected("expired")]);
+      assert.equal(await never.settle(SIGNED), "not paid expired");
+      const url = await serve(t, ({ method }) => (method === SEND ? poor() : result(null)));
+      assert.equal(await (await connect([url], USUAL)).settle(SIGNED, 1_000), "unknown");
+    });
+
+    test("`settle` has the verdict of a node that sheds every send", async (t) => {
+      const node = await scripted(t, [TURNED_AWAY.overloaded(), result({ status: "expired" })]);
+      assert.equal(await node.settle(SIGNED), "not paid expired");
+    });
+
+    test("`settle` leaves a node that is cut off", async (t) => {
+      const at = (status: object, headers = {}) =>
+        serve(t, ({ method }) => (method === SEND ? known() : result(status, headers)));
+      const urls = [await at({ status: "unknown" }, STALE), await at({ status: "expired" })];
+      assert.equal(await (await connect(urls, USUAL)).settle(SIGNED), "not paid expired");
     });
 
     test("`settle` says `unknown` when its time is up, and never guesses", async (t) => {

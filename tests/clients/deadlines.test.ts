@@ -70,6 +70,23 @@ for (const [library, pay] of Object.entries(LIBRARIES)) {
   });
 }
 
+test("equal payments that are prepared in one millisecond have different bytes", async (t) => {
+  const payment = { to: PAYEE, value: 1n, nonce: 0, gasPrice: 2n * 10n ** 9n } as const;
+  const [wallet, signer] = [viem(0), signerWithDeadlines(new Wallet(newKey(), provider), 0)];
+  const python = `from unittest.mock import patch
+from kestrel_client import accept_before, with_deadline
+with patch("time.time", lambda: 1):
+    print(with_deadline({}) == with_deadline({}), accept_before(1) == accept_before(1))`;
+  assert.equal(await net.run("python", "-c", python), "False False");
+  t.mock.method(Date, "now", () => 1);
+  const lists = [
+    async () => (await wallet.prepareTransactionRequest(payment)).accessList,
+    async () => (await signer.populateTransaction(payment)).accessList,
+    async () => acceptBefore(1),
+  ];
+  for (const list of lists) assert.notDeepEqual(await list(), await list());
+});
+
 test("a library's own send has the entry, and keeps one that its caller gave", async (t) => {
   const [payment, own] = [{ to: PAYEE, value: 1n } as const, acceptBefore(2 ** 47)];
   const client = kestrelWallet(privateKeyToAccount(newKey()), kestrel, net.url).extend(
@@ -85,7 +102,7 @@ test("a library's own send has the entry, and keeps one that its caller gave", a
     const sent = async (more: object) => client.getTransaction({ hash: await send(more) });
     const { accessList, gas } = await sent({});
     assert.match(accessList![0].address, /^0xacce97ed0{20}/);
-    assert.ok(gas >= 23_400n);
+    assert.ok(gas >= 27_700n);
     assert.deepEqual((await sent({ accessList: own })).accessList, own);
   }
   await assert.rejects(sends[0]({ type: "legacy" }), /legacy transaction has no access list/);

@@ -42,19 +42,19 @@ const PAYERS: Record<string, (to: string) => string[]> = {
     "tsx",
     "--input-type=module",
     "--eval",
-    `import { connect, send, untilFinal } from "./examples/typescript/kestrel.ts";
+    `import { connect, pay } from "./examples/typescript/kestrel.ts";
      const wallet = connect();
      const call = { to: "${to}", value: 100n, gasPrice: 2_000_000_000n };
-     await untilFinal(wallet, await send(wallet, call));
+     await pay(wallet, call);
      console.log("paid");`,
   ],
   "web3.py": (to) => [
     "PYTHONPATH=examples/python",
     "python",
     "-c",
-    `from kestrel import connect, send, until_final
+    `from kestrel import connect, pay
 call = {"to": "${to}", "value": 100, "gas": 21000, "gasPrice": 2 * 10**9, "chainId": 7447}
-until_final(connect(), send(connect(), call))
+pay(connect(), call)
 print("paid")`,
   ],
 };
@@ -83,7 +83,7 @@ for (const [index, [library, payer]] of Object.entries(PAYERS).entries()) {
   test(`${library}: the wait outlasts a node that cannot tell, and one that is down`, async (t) => {
     let calls = 0;
     const url = await serve(t, (asked) => {
-      if (asked.method !== "eth_getTransactionReceipt" || ++calls > 8) {
+      if (asked.method !== "kestrel_getTransactionStatus" || ++calls > 8) {
         return forward(net.url, asked);
       }
       return calls > 3 ? "reset" : failAll(asked, -32002, "behind");

@@ -12,7 +12,7 @@ const payer = new Payer(
   new Connection(url, { viewer: account }),
   account,
   new FolderStore(folder),
-  { firstNonce: 0 },
+  { firstNonce: Number(process.env.FIRST_NONCE ?? 0) },
 );
 
 interface Asked extends Paying {

@@ -8,13 +8,15 @@ import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { Connection, Payer } from "kestrel-client";
+import { FolderStore } from "kestrel-client/folder";
 import { type Hex, getAddress, keccak256, parseEther, parseTransaction, toHex } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
-import { devKey, eventually, post, request, startDevnet } from "../devnet.ts";
+import { PATIENCE_MS, devKey, eventually, post, request, startDevnet } from "../devnet.ts";
 import { MISSING_ALLOCATION, withdrawal } from "./fixtures.ts";
 import { type Asked, failure, forward, http, result, serve } from "./proxy.ts";
 
-const net = await startDevnet();
+const net = await startDevnet({ wallets: "40" });
+const otherChain = await startDevnet({ rpcs: "1" });
 const PROGRAMS = {
   viem: ["node", "--import", "tsx", "tests/clients/payer.ts", "viem"],
   ethers: ["node", "--import", "tsx", "tests/clients/payer.ts", "ethers"],
@@ -22,11 +24,15 @@ const PROGRAMS = {
 };
 type Library = keyof typeof PROGRAMS;
 let wallets = 0;
+const newFolder = () => mkdtempSync(join(net.dir, "payments-"));
+const payerOf = (key: Hex, folder: string, url = net.url) =>
+  new Payer(new Connection(url), privateKeyToAccount(key), new FolderStore(folder));
 
 /** A new wallet, with a store and a payee of its own. */
-function newWallet() {
+async function newWallet() {
   const [key, to] = [devKey(wallets), toHex(0x7700 + wallets++, { size: 20 })];
-  const store = mkdtempSync(join(net.dir, "payments-"));
+  const store = newFolder();
+  await payerOf(key, store).createStore();
   const start = (library: Library, payments: object[], url = net.url, folder = store) => {
     const [program, ...args] = PROGRAMS[library];
     const all = [...args, url, key, folder, JSON.stringify(payments)];
@@ -38,18 +44,20 @@ function newWallet() {
   };
   const transfer = (id: string, value = 1) => ({ id, to, value: String(value) });
   const received = async () => Number((await post(net.url, request("eth_getBalance", to))).result);
-  return { start, pay, transfer, received, store };
+  return { start, pay, transfer, received, store, key, to };
 }
 
 const withdraw = (id: string, allocation: Hex) => {
   const [to, value] = [net.cluster.gateway, String(parseEther("2"))];
   return { id, to, value, data: withdrawal(allocation) };
 };
+const late = () =>
+  failure(-32003, "expired: this transaction had to be accepted before…", { reason: "expired" });
 const isFill = (asked: Asked) => asked.method === "eth_fillTransaction";
 const isSend = (asked: Asked) => asked.method === "eth_sendRawTransaction";
 
 test("programs in every library that pay the same list side by side make each payment once", async () => {
-  const { pay, transfer, received } = newWallet();
+  const { pay, transfer, received } = await newWallet();
   const payments = ["a", "b", "../c", "Müller €", "0 a", "A"].map((id) => transfer(id));
   const lists = { viem: payments, ethers: payments.toReversed(), web3: payments };
   const runs = Object.entries(lists).map(async ([library, list]) => {
@@ -63,7 +71,7 @@ test("programs in every library that pay the same list side by side make each pa
 
 for (const library of ["viem", "web3"] as const) {
   test(`${library}: a crash around a send loses nothing and repeats nothing`, async (t) => {
-    const { start, pay, transfer, received } = newWallet();
+    const { start, pay, transfer, received } = await newWallet();
     /** Kills the program as it sends, and gives that send. */
     const crash = async (id: string) => {
       let send: Asked | undefined;
@@ -81,16 +89,16 @@ for (const library of ["viem", "web3"] as const) {
     assert.deepEqual(await pay(library, [transfer("sent")]), ["paid"]);
     assert.deepEqual(await pay(library, [transfer("never sent")]), ["paid"]);
     // Another payment takes this one's nonce, and its first attempt arrives after its second.
-    const late = await crash("late");
+    const overtaken = await crash("late");
     assert.deepEqual(await pay(library, [transfer("rival")]), ["paid"]);
     assert.deepEqual(await pay(library, [transfer("late")]), ["paid"]);
-    const { error } = await (await forward(net.url, late)).json();
+    const { error } = await (await forward(net.url, overtaken)).json();
     assert.match(error.data.reason, /^(nonce_too_low|expired)$/);
     assert.equal(await received(), 4);
   });
 
   test(`${library}: a payment that is refused behind another is signed again`, async (t) => {
-    const { pay, transfer, received } = newWallet();
+    const { pay, transfer, received } = await newWallet();
     const bad = withdraw("too much", await net.allocate("1"));
     let sends = 0;
     const url = await serve(t, async (asked) => {
@@ -115,7 +123,7 @@ for (const library of ["viem", "web3"] as const) {
   });
 
   test(`${library}: a fill that an overloaded node cuts short is asked for again`, async (t) => {
-    const { pay, transfer, received } = newWallet();
+    const { pay, transfer, received } = await newWallet();
     const prices = JSON.parse(readFileSync("crates/front/src/prices-alone.json", "utf8"));
     let fills = 0;
     const url = await serve(t, (asked) =>
@@ -125,7 +133,7 @@ for (const library of ["viem", "web3"] as const) {
   });
 
   test(`${library}: its time limit also ends a payment that is queued or being filled`, async (t) => {
-    const { start, pay, transfer, received } = newWallet();
+    const { start, pay, transfer, received } = await newWallet();
     let [isDown, ends] = [true, ""];
     const url = await serve(t, (asked) => (isDown ? http(503) : forward(net.url, asked)));
     const hasty = ["b", "c"].map((id) => ({ ...transfer(id), timeoutMs: 300 }));
@@ -141,21 +149,18 @@ for (const library of ["viem", "web3"] as const) {
   });
 
   test(`${library}: an expired attempt is signed again only if it was not at fault, or if asked`, async (t) => {
-    const { pay, transfer, received } = newWallet();
+    const { pay, transfer, received } = await newWallet();
     /** Turns the first attempt away for `reason`, and then lets it expire. Gives each one's tip. */
     const payAfter = async (reason: string, payment: object) => {
-      const [attempts, script] = [new Set<Hex>(), [reason, "expired"]];
+      const [attempts, script] = [new Set<Hex>(), [failure(-32003, reason, { reason }), late()]];
       const url = await serve(t, (asked) => {
         // A node's suggestion varies.
         if (isFill(asked)) asked.params[0].maxPriorityFeePerGas = toHex(2 * 10 ** 9);
         if (isFill(asked)) asked.body = JSON.stringify(request(asked.method, ...asked.params));
         if (!isSend(asked)) return forward(net.url, asked);
         attempts.add(asked.params[0]);
-        // The first send is made before the wait begins.
-        const reason = attempts.size > 1 ? undefined : sends++ ? script.shift() : script[0];
-        return reason ? failure(-32003, reason, { reason }) : forward(net.url, asked);
+        return (attempts.size === 1 && script.shift()) || forward(net.url, asked);
       });
-      let sends = 0;
       const [end] = await pay(library, [payment], url);
       const tips = [...attempts].map((it) => parseTransaction(it).maxPriorityFeePerGas!);
       return [end, ...tips.map((tip) => tip - tips[0])];
@@ -168,8 +173,8 @@ for (const library of ["viem", "web3"] as const) {
     assert.equal(await received(), 2);
   });
 
-  test(`${library}: a second call does not renew an attempt that has expired`, async (t) => {
-    const { start, pay, transfer, received } = newWallet();
+  test(`${library}: a second call does not renew an accepted attempt that has expired`, async (t) => {
+    const { start, pay, transfer, received } = await newWallet();
     let first: Hex | undefined;
     const silent = await serve(t, (asked) =>
       isSend(asked) ? ((first = asked.params[0]), "hang") : forward(net.url, asked),
@@ -178,17 +183,87 @@ for (const library of ["viem", "web3"] as const) {
     await eventually("its send", () => first);
     program.kill("SIGKILL");
     await once(program, "exit");
-    const late = await serve(t, (asked) =>
+    const ended = await serve(t, (asked) =>
       isSend(asked) && asked.params[0] === first
         ? failure(-32003, "expired", { reason: "expired" })
         : forward(net.url, asked),
     );
-    assert.deepEqual(await pay(library, [transfer("a")], late), ["expired"]);
+    assert.deepEqual(await pay(library, [transfer("a")], ended), ["expired"]);
     assert.equal(await received(), 0);
   });
 
+  test(`${library}: a clock that is slow spends no ID`, async () => {
+    const { pay, transfer, received } = await newWallet();
+    const slow = { ...transfer("a"), acceptWithinMs: -PATIENCE_MS };
+    assert.deepEqual(
+      [await pay(library, [slow]), await pay(library, [slow])],
+      [["unknown"], ["unknown"]],
+    );
+    assert.deepEqual([await pay(library, [transfer("a")]), await received()], [["paid"], 1]);
+  });
+
+  test(`${library}: an empty folder, another wallet's store and another chain's pay nothing`, async () => {
+    const { pay, transfer, received, key, store } = await newWallet();
+    assert.deepEqual(await pay(library, [transfer("a")]), ["paid"]);
+    const others = await newWallet();
+    assert.deepEqual(await others.pay(library, [others.transfer("b")]), ["paid"]);
+    const wrong = [
+      [net.url, newFolder()],
+      [net.url, others.store],
+      [otherChain.url, store],
+    ];
+    for (const [url, folder] of wrong) {
+      assert.deepEqual(await pay(library, [transfer("a")], url, folder), ["WrongStore"]);
+    }
+    await assert.rejects(payerOf(key, store).createStore(), { name: "WrongStore" });
+    assert.equal(await received(), 1);
+  });
+
+  test(`${library}: a store that names no chain opens, and pays nothing again`, async () => {
+    const key = devKey(wallets++);
+    const [account, folder, to] = [
+      privateKeyToAccount(key),
+      newFolder(),
+      toHex(0x8800 + wallets, { size: 20 }),
+    ];
+    const terms = { from: account.address.toLowerCase(), to, value: "0x0", data: "0x" };
+    // These are the records of commit 709bc6a5's packages. Python's have spaces.
+    const save = (name: string, record: object) => {
+      const json = JSON.stringify({ terms, ...record });
+      return new FolderStore(folder).add(
+        name,
+        library === "web3" ? json.replaceAll(":", ": ") : json,
+      );
+    };
+    const sign = (nonce: number) =>
+      account.signTransaction({ chainId: 7447, to, nonce, gas: 30_000n, gasPrice: 2n * 10n ** 9n });
+    const [connection, made, sent] = [new Connection(net.url), await sign(0), await sign(1)];
+    await connection.settle(made);
+    await connection.deliver(sent);
+    await save("0 made", { signed: made });
+    await save("1 made", { hash: keccak256(made), blockNumber: "1" });
+    await save("0 sent", { signed: sent });
+    await save("0 unsent", { signed: await sign(2) });
+    await save("0 failed", { signed: await sign(9) });
+    await save("1 failed", {
+      hash: keccak256(await sign(9)),
+      verdict: "not paid",
+      reason: "expired",
+    });
+    const pay = async (id: string, url = net.url) => {
+      const [program, ...args] = PROGRAMS[library];
+      const payments = JSON.stringify([{ id, to, value: "0" }]);
+      return net.run("env", "FIRST_NONCE=3", program, ...args, url, key, folder, payments);
+    };
+    assert.equal(await pay("made", otherChain.url), "0 WrongStore");
+    for (const id of ["made", "sent", "unsent", "new"]) assert.equal(await pay(id), "0 paid");
+    assert.equal(await pay("failed"), "0 expired");
+    const count = request("eth_getTransactionCount", account.address, "pending");
+    assert.equal((await post(net.url, count)).result, "0x4");
+  });
+
   test(`${library}: an old copy of the store pays nothing, and fails nothing`, async () => {
-    const { pay, transfer, received, store } = newWallet();
+    const { pay, transfer, received, store } = await newWallet();
     const later = [transfer("b"), withdraw("c", await net.allocate("2"))];
     assert.deepEqual(await pay(library, [transfer("a")]), ["paid"]);
     cpSync(store, `${store}-old`, { recursive: true });
@@ -198,7 +273,7 @@ for (const library of ["viem", "web3"] as const) {
   });
 
   test(`${library}: an address with a wrong checksum, and data with no 0x, pay nothing`, async () => {
-    const { pay, transfer } = newWallet();
+    const { pay, transfer } = await newWallet();
     const right = getAddress("0x1f9840a85d5af5bf1d1762f925bdaddc4201f984");
     const bad = [{ to: `${right.slice(0, -1)}5` }, { to: right.replace("F", "f") }, { data: "a9" }];
     const ends = await pay(
@@ -212,7 +287,7 @@ for (const library of ["viem", "web3"] as const) {
   });
 
   test(`${library}: a reused ID, a failed estimate and a missing store pay nothing`, async () => {
-    const { pay, transfer, received } = newWallet();
+    const { pay, transfer, received } = await newWallet();
     assert.deepEqual(await pay(library, [transfer("a")]), ["paid"]);
     const bad = [transfer("a", 2), withdraw("b", MISSING_ALLOCATION), transfer("")];
     assert.deepEqual(await pay(library, bad), ["IdReused", "allocation_missing", "TypeError"]);
@@ -230,6 +305,19 @@ for (const library of ["viem", "web3"] as const) {
     assert.equal(await received(), 1);
   });
 }
+
+test("forked Python workers share no socket and no lock with their parent", async (t) => {
+  const { key, store, to, received } = await newWallet();
+  const parents = new Set<unknown>();
+  let shared = 0;
+  const url = await serve(t, (asked) => {
+    if (asked.method === "web3_clientVersion") parents.add(asked.socket);
+    else shared += Number(parents.has(asked.socket));
+    return forward(net.url, asked);
+  });
+  const ends = await net.run("python", "tests/clients/python_forks.py", url, key, store, to);
+  assert.deepEqual([ends, await received(), shared], ["paid ".repeat(8) + "-32601", 8, 0]);
+});
 
 test("a signer or a store that hangs holds up no payment past its time limit", async () => {
   const [account, records] = [privateKeyToAccount(devKey(wallets++)), new Map<string, string>()];

@@ -12,10 +12,14 @@ export interface Asked {
   path: string;
   body: string;
   headers: Record<string, unknown>;
+  socket: unknown;
 }
 
 /** `reset` closes the connection, and `hang` never answers. */
 export type Reply = Response | "reset" | "hang";
+
+/** `serve` gives a reply with the ID 1, as `result` and `failure` make, that of its request. */
+const ANY_ID = /^(\{"jsonrpc":"2.0","id":)1,/;
 
 /** Gives its URL. Of a batch, `method` is the send if it has one. */
 export async function serve(t: TestContext, answer: (asked: Asked) => Reply | Promise<Reply>) {
@@ -27,11 +31,13 @@ export async function serve(t: TestContext, answer: (asked: Asked) => Reply | Pr
     if (!body) return;
     const calls = [JSON.parse(body)].flat();
     const call = calls.find(({ method }) => method === "eth_sendRawTransaction") ?? calls[0];
-    const reply = await answer({ ...call, path: incoming.url, body, headers: incoming.headers });
+    const { url: path, socket } = incoming;
+    const reply = await answer({ ...call, path, body, headers: incoming.headers, socket });
     if (reply === "hang") return;
     if (reply === "reset") return void incoming.socket.destroy();
     const headers = [...reply.headers].filter(([name]) => /^kestrel|^content-type/.test(name));
-    outgoing.writeHead(reply.status, Object.fromEntries(headers)).end(await reply.text());
+    const own = (await reply.text()).replace(ANY_ID, `$1${JSON.stringify(call.id)},`);
+    outgoing.writeHead(reply.status, Object.fromEntries(headers)).end(own);
   }).listen(0, "127.0.0.1");
   t.after(() => {
     hasEnded = true;

@@ -11,7 +11,8 @@ from kestrel_client import Connection, FolderStore, Payer
 
 url, key, folder, payments = sys.argv[1:]
 account = Account.from_key(key)
-payer = Payer(Connection(url, viewer=account), account, FolderStore(folder), first_nonce=0)
+first = int(os.environ.get("FIRST_NONCE", "0"))
+payer = Payer(Connection(url, viewer=account), account, FolderStore(folder), first_nonce=first)
 
 
 def pay(index: int, payment: dict[str, Any]) -> None:

@@ -32,6 +32,7 @@ const withEthers = readFileSync(join(net.dir, "pay.mts"), "utf8")
 writeFileSync(join(net.dir, "pay-ethers.mts"), withEthers);
 mkdirSync(join(net.dir, "payments"));
 symlinkSync(resolve("node_modules"), join(net.dir, "node_modules"));
+await net.run("env", "-C", net.dir, `KEY=${key}`, "python", "pay.py", "--create-store");
 
 /** Six lost replies outlast the retries that viem and web3.py make unseen. */
 const PROXIES = {
@@ -49,7 +50,9 @@ for (const [fault, { losses, repeats }] of Object.entries(PROXIES)) {
       const isSend = body.includes("eth_sendRawTransaction");
       if (isSend && repeats) await post(url, body);
       const reply = JSON.stringify(await post(url, body));
-      if (isSend && sends++ < losses) return void outgoing.writeHead(502).end();
+      // A status could tell the program that its send had arrived, before it had sent it again.
+      const isLost = isSend ? sends++ < losses : !heard && body.includes("TransactionStatus");
+      if (isLost) return void outgoing.writeHead(502).end();
       if (isSend) heard = reply;
       outgoing.writeHead(200, { "content-type": "application/json" }).end(reply);
     }).listen(0, "127.0.0.1");

@@ -7,10 +7,11 @@ import unittest
 from pathlib import Path
 
 from eth_typing import BlockNumber, HexStr
-from kestrel import URL, Refused, connect, gateway, until_final
+from hexbytes import HexBytes
+from kestrel import CONNECTION, URL, connect, gateway
 from web3 import AsyncWeb3, HTTPProvider, Web3, WebSocketProvider
 from web3.exceptions import ContractLogicError, Web3Exception
-from web3.types import Wei
+from web3.types import TxReceipt, Wei
 
 PAYEE = Web3.to_checksum_address("0x000000000000000000000000000000000000dead")
 OTHER = Web3.to_checksum_address("0x000000000000000000000000000000000000beef")
@@ -20,9 +21,14 @@ w3 = connect(HTTPProvider(URL) if os.environ["PROVIDER"] == "stock" else None)
 token = w3.eth.contract(Web3.to_checksum_address(os.environ["TOKEN"]), abi=ABI)
 
 
+def until_final(tx_hash: HexBytes) -> TxReceipt:
+    assert CONNECTION.outcome(tx_hash).status == "success"
+    return w3.eth.get_transaction_receipt(tx_hash)
+
+
 class Defaults(unittest.TestCase):
     def test_sends_and_reads_the_block_and_the_past(self) -> None:
-        receipt = until_final(w3, w3.eth.send_transaction({"to": PAYEE, "value": Wei(5)}))
+        receipt = until_final(w3.eth.send_transaction({"to": PAYEE, "value": Wei(5)}))
         number = receipt["blockNumber"]
         self.assertEqual(w3.eth.get_balance(PAYEE, number), 5)
         self.assertEqual(w3.eth.get_balance(PAYEE, BlockNumber(number - 1)), 0)
@@ -34,7 +40,7 @@ class Defaults(unittest.TestCase):
 
     def test_deploys_and_calls_and_decodes_a_revert(self) -> None:
         factory = w3.eth.contract(abi=ABI, bytecode=os.environ["INITCODE"])
-        address = until_final(w3, factory.constructor().transact())["contractAddress"]
+        address = until_final(factory.constructor().transact())["contractAddress"]
         deployed = w3.eth.contract(address, abi=ABI)
         self.assertEqual(deployed.functions.symbol().call(), "DEV")
         with self.assertRaisesRegex(ContractLogicError, "balance too low"):
@@ -50,7 +56,7 @@ class Defaults(unittest.TestCase):
     def test_logs_arrive_by_search_and_by_filter(self) -> None:
         watch = token.events.Transfer.create_filter(from_block="latest")
         watch.get_new_entries()
-        receipt = until_final(w3, token.functions.transfer(PAYEE, 9).transact())
+        receipt = until_final(token.functions.transfer(PAYEE, 9).transact())
         found = token.events.Transfer.get_logs(from_block=receipt["blockNumber"])
         self.assertEqual([log["args"]["value"] for log in found], [9])
         self.assertEqual(watch.get_new_entries(), list(found))
@@ -62,7 +68,7 @@ class Defaults(unittest.TestCase):
                 await socket.eth.subscribe("logs", {"address": token.address})
                 tx_hash = token.functions.transfer(PAYEE, 3).transact()
                 pushed = await anext(socket.socket.process_subscriptions())
-                self.assertEqual(pushed["result"], until_final(w3, tx_hash)["logs"][0])
+                self.assertEqual(pushed["result"], until_final(tx_hash)["logs"][0])
 
         asyncio.run(listen())
 
@@ -72,21 +78,21 @@ class Defaults(unittest.TestCase):
             call.transact({"value": Wei(1)})
         sent = call.transact({"value": Wei(1), "gas": 200_000})
         self.assertEqual(w3.eth.wait_for_transaction_receipt(sent)["status"], 0)
-        with self.assertRaisesRegex(Refused, "allocation_missing"):
-            until_final(w3, sent)
-        self.assertEqual(until_final(w3, w3.eth.send_transaction({"to": PAYEE}))["status"], 1)
+        end = CONNECTION.outcome(sent)
+        self.assertEqual((end.status, end.reason), ("refused", "allocation_missing"))
+        self.assertEqual(until_final(w3.eth.send_transaction({"to": PAYEE}))["status"], 1)
 
     def test_a_fee_cap_and_a_later_tip_are_accepted_together(self) -> None:
         caps = []
         for _ in range(3):
             caps.append(w3.eth.gas_price)
-            until_final(w3, w3.eth.send_transaction({"to": OTHER}))
+            until_final(w3.eth.send_transaction({"to": OTHER}))
         for cap in caps:
             tip = w3.eth.max_priority_fee
             sent = w3.eth.send_transaction(
                 {"to": OTHER, "maxFeePerGas": cap, "maxPriorityFeePerGas": tip}
             )
-        self.assertEqual(until_final(w3, sent)["status"], 1)
+        self.assertEqual(until_final(sent)["status"], 1)
 
 
 if __name__ == "__main__":

@@ -16,8 +16,8 @@ for index, call in enumerate(json.loads(calls)):
     call |= {} if index % 2 else {"gas": w3.eth.estimate_gas(call)}
     tx_hash = w3.eth.send_transaction(call)
     assert w3.eth.wait_for_transaction_receipt(tx_hash)["status"] == 1
-    (entry,) = w3.eth.get_transaction(tx_hash)["accessList"]
-    assert entry["address"].lower().startswith("0xacce97ed")
+    limit, own_id = w3.eth.get_transaction(tx_hash)["accessList"]
+    assert limit["address"].lower().startswith("0xacce97ed") and own_id["storageKeys"]
 
 assert isinstance(w3.provider, KestrelProvider)
 heard: list[Received] = []

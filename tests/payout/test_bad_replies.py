@@ -98,6 +98,25 @@ class BadReplies(unittest.TestCase):
         self.balancer.drops = lambda: next(turns)
         self.assertEqual(self.pay(GOOD), PAID)
 
+    def test_the_replies_to_another_request_are_no_answer(self) -> None:
+        node, answer = Node(self.balancer.url, 60), self.balancer.answer
+        replies: list[bytes | None] = []
+
+        def one_behind(body: bytes) -> bytes | None:
+            replies.append(answer(body))
+            return replies[0]
+
+        with patch.object(self.balancer, "answer", one_behind):
+            node.post([("eth_chainId", [])])
+            self.assertRaises(NoAnswer, node.post, [("eth_blockNumber", [])])
+
+    def test_a_worker_stops_on_another_chain_with_the_same_id(self) -> None:
+        self.balancer.answers = lambda call, ask: (
+            {"result": {"hash": "0x07"}} if call["method"] == "eth_getHeaderByNumber" else ask()
+        )
+        worker = Worker(self.store, Node(self.balancer.url, 60), self.example.account)
+        self.assertRaisesRegex(PayoutError, "the chain whose genesis is", worker.step)
+
     def test_a_send_in_doubt_goes_to_the_balancers_next_node_at_once(self) -> None:
         errors = iter([{"error": {"code": -32010, "message": "in doubt: cannot tell"}}])
         self.balancer.answers = lambda call, ask: next(errors, None) or ask()

@@ -5,7 +5,13 @@ file for file, and one table of cases tests both.
 """
 
 from kestrel_client.connection import Connection
-from kestrel_client.deadlines import ACCEPT_BEFORE_GAS, Settlement, accept_before, with_deadline
+from kestrel_client.entries import (
+    ACCEPT_BEFORE_GAS,
+    PAYMENT_ID_GAS,
+    accept_before,
+    payment_id,
+    with_deadline,
+)
 from kestrel_client.errors import (
     AlreadyAccepted,
     InDoubt,
@@ -17,13 +23,14 @@ from kestrel_client.errors import (
 )
 from kestrel_client.folder import FolderStore
 from kestrel_client.incoming import Batch, Received
-from kestrel_client.nonces import Store, StoreIsBehind
+from kestrel_client.nonces import StoreIsBehind
 from kestrel_client.outcomes import Outcome
 from kestrel_client.payer import IdReused, Payer
 from kestrel_client.provider import KestrelProvider, kestrel_wallet
 from kestrel_client.reasons import Reason, RefusalReason, RejectionReason
-from kestrel_client.sends import PAYMENT_ID_GAS, payment_id
+from kestrel_client.store import Store, WrongStore
 from kestrel_client.tokens import Viewer
+from kestrel_client.verdicts import Settlement
 
 __all__ = [
     "ACCEPT_BEFORE_GAS",
@@ -50,6 +57,7 @@ __all__ = [
     "Store",
     "StoreIsBehind",
     "Viewer",
+    "WrongStore",
     "accept_before",
     "kestrel_wallet",
     "payment_id",

@@ -7,14 +7,15 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from typing import Any
 
-from kestrel_client.deadlines import Settlement, settle
 from kestrel_client.endpoints import Call, Endpoints
 from kestrel_client.errors import Code, NodeError
 from kestrel_client.filters import Filter
 from kestrel_client.incoming import Batch, incoming
+from kestrel_client.machine import State, settling
 from kestrel_client.outcomes import Outcome, outcome
 from kestrel_client.sends import Sends, hash_of
 from kestrel_client.tokens import Tokens, Viewer
+from kestrel_client.verdicts import Clerk, Run, Settlement
 
 MOST_FILTERS = 10_000
 # A receipt is final. The others say for themselves that the node cannot tell, with `unknown` and
@@ -40,7 +41,8 @@ def is_part_fill(fill: Any) -> bool:
 class Connection:
     """Calls a chain's rpc nodes, and repeats each call whose reply is lost, stale or in doubt.
 
-    Share one between all the threads of a program, so that it can tell their payments apart.
+    Share one between all the threads of a program, so that it can tell their payments apart. It is
+    safe to fork.
 
     :param urls: With several of one chain, a call that fails moves on to the next.
     :param patience_s: No new attempt at a call starts after this long.
@@ -76,7 +78,8 @@ class Connection:
         """Sends a transaction until it is accepted, by this call or before, and gives its hash.
 
         So it is safe to repeat, after a crash too, if no other payment has these bytes: see
-        `payment_id`. Raises `NodeError` if it is rejected, and `InDoubt` with no clear answer.
+        `payment_id`. Raises `InDoubt` with no clear answer, and `NodeError` if it is rejected,
+        which is no verdict: a repeat may pass.
         """
         return self._sends.deliver(as_hex(signed), time.monotonic() + timeout_s)
 
@@ -92,12 +95,15 @@ class Connection:
     ) -> Settlement:
         """Delivers a payment, and waits until it is `paid` or `not paid`, or else says `unknown`.
 
-        Like `deliver`, it is safe to repeat. `is_resumed` says that another connection may have
-        sent these bytes, as before a crash.
+        Like `deliver`, it is safe to repeat if no other payment has these bytes. A rejection that
+        may pass, such as `insufficient_funds`, is `unknown` until `accept_before`. `is_resumed` has
+        no effect, since any call may be a repeat, and release 0.7.0 removes it.
         """
-        if is_resumed:
-            self._sends.unanswered.add(hash_of(as_hex(signed)))
-        return settle(self._endpoints, self._sends, as_hex(signed), time.monotonic() + timeout_s)
+        first = settling({"signed": as_hex(signed), "hash": hash_of(as_hex(signed))})
+        return self._run(first, time.monotonic() + timeout_s, lambda _: None)
+
+    def _run(self, first: State, until: float, clerk: Clerk) -> Settlement:
+        return Run(self._sends, until).verdict(first, clerk)
 
     def incoming(
         self,
@@ -151,6 +157,9 @@ class Connection:
                 return self._filters.pop(str(first), None) is not None
             case "eth_uninstallFilter":
                 call = replace(call, is_once=True)
+            case "eth_getHeaderByNumber" if first == "0x0":
+                # Block 0 is the same however stale the node is.
+                call = replace(call, may_be_stale=bool)
             case _ if method in TRUE_EVEN_IF_STALE:
                 call = replace(call, may_be_stale=bool)
         return self._endpoints.ask(call).result

@@ -1,6 +1,7 @@
 """Repeats one call until some node gives a clear answer."""
 
 import random
+import secrets
 import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -13,6 +14,7 @@ import requests
 from urllib3.exceptions import ConnectTimeoutError
 
 from kestrel_client.errors import Code, NoAnswer, NodeError, OlderHistory
+from kestrel_client.forks import PerProcess
 from kestrel_client.tokens import TOKEN_HEADER, Tokens
 
 FIRST_PAUSE_S = 0.1
@@ -21,6 +23,14 @@ LONGEST_PAUSE_S = 2.0
 TURNED_AWAY = (408, 429)
 # It needs no token.
 CHAIN_ID = "eth_chainId"
+# A node gives these for a whole request, with no ID.
+OF_A_REQUEST = (-32700, -32600, Code.BUSY_OR_LIMIT, Code.DENIED)
+
+
+def pause_s(failures: int) -> float:
+    """The jitter keeps wallets that failed together from returning together."""
+    longest_s = min(FIRST_PAUSE_S * 2.0 ** min(failures - 1, 16), LONGEST_PAUSE_S)
+    return random.uniform(longest_s / 2, longest_s)
 
 
 @dataclass(frozen=True)
@@ -31,7 +41,7 @@ class Call:
     held_s: float = 0
     # The caller gives up at this time of `time.monotonic`.
     until: float = float("inf")
-    # The node's answer moves its own cursor, so a second attempt would hide a gap.
+    # Makes one attempt, as when the answer moves a node's cursor, and a second would hide a gap.
     is_once: bool = False
     # Whether the result is of use even if it is true only of an earlier block.
     may_be_stale: Callable[[Any], bool] = lambda _: False
@@ -93,7 +103,7 @@ class Endpoints:
         self.current = 0
         # The highest seen. A node with a lower one may give what was undone.
         self.recovery = 0
-        self.lock, self.own = threading.Lock(), threading.local()
+        self.lock, self.own = PerProcess(threading.Lock), PerProcess(threading.local)
 
     def token(self, until: float) -> str:
         if not self.tokens:
@@ -105,7 +115,7 @@ class Endpoints:
     def exchange(self, call: Call) -> Answer:
         """Gives a result or a definite error. Raises `NoAnswer` once its patience is spent."""
         deadline = min(call.until, time.monotonic() + (0 if call.is_once else self.patience_s))
-        may_have_run, may_renew, attempts, pause_s = False, True, 0, FIRST_PAUSE_S
+        may_have_run, may_renew, attempts = False, True, 0
         while True:
             index = self.current
             token = self.token(call.until) if self.is_private and call.method != CHAIN_ID else None
@@ -129,9 +139,7 @@ class Endpoints:
                 raise reply.raises(
                     f"no clear answer to {call.method} after attempt {attempts}, at {last}"
                 )
-            # The jitter keeps wallets that failed together from returning together.
-            time.sleep(min(random.uniform(pause_s / 2, pause_s), left_s))
-            pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
+            time.sleep(min(pause_s(attempts), left_s))
 
     def ask(self, call: Call) -> Answer:
         """The same, but it raises a definite error too."""
@@ -142,19 +150,20 @@ class Endpoints:
 
     def attempt(self, url: str, call: Call, token: str | None) -> Answer | Failure:
         # A session is not safe to share between threads.
-        if not hasattr(self.own, "session"):
-            self.own.session = requests.Session()
-        body = {"jsonrpc": "2.0", "id": 1, "method": call.method, "params": call.params}
+        if not hasattr(own := self.own.get(), "session"):
+            own.session = requests.Session()
+        own_id = secrets.randbits(52)
+        body = {"jsonrpc": "2.0", "id": own_id, "method": call.method, "params": call.params}
         timeout_s = min(self.timeout_s + call.held_s, max(call.until - time.monotonic(), 0.001))
         headers = self.headers | ({TOKEN_HEADER: token} if token else {})
         try:
-            response = self.own.session.post(url, json=body, headers=headers, timeout=timeout_s)
+            response = own.session.post(url, json=body, headers=headers, timeout=timeout_s)
         except requests.RequestException as error:
             why = (
                 "no reply in time" if isinstance(error, requests.Timeout) else type(error).__name__
             )
             return Failure(why, "not run" if had_no_connection(error) else "unanswered")
-        reply, status = parse(response), response.status_code
+        reply, status = parse(response, own_id), response.status_code
         if reply and reply.error and reply.error.reason == "unauthenticated":
             return Failure(reply.error.message, "not run", False, unauthenticated=reply.error)
         if not response.ok:
@@ -163,13 +172,13 @@ class Endpoints:
             can_pass = is_turned_away or status >= 500
             return Failure(why, "not run" if is_turned_away else "unanswered", can_pass)
         if not reply:
-            return Failure("the reply is not JSON-RPC", "unanswered")
+            return Failure("the reply is not JSON-RPC for this request", "unanswered")
         if reply.error and (unclear := failure_of(reply.error)):
             return unclear
         if call.is_turned_away(reply.result):
             return Failure("it is overloaded", "not run")
 
-        with self.lock:
+        with self.lock.get():
             recovery = int(response.headers.get("Kestrel-Recovery", self.recovery))
             if recovery < self.recovery:
                 advice = "if the chain was restored, check your payments and make a new connection"
@@ -187,12 +196,14 @@ def had_no_connection(error: requests.RequestException) -> bool:
     return any(isinstance(getattr(it, "reason", None), ConnectTimeoutError) for it in error.args)
 
 
-def parse(response: requests.Response) -> Answer | None:
+def parse(response: requests.Response, own_id: int) -> Answer | None:
+    """A proxy or a shared socket can bring another request's reply, which is no answer."""
     with suppress(ValueError):
         match reply := response.json():
-            case {"error": {"code": int(code), "message": str(message)} as error}:
-                return Answer(None, NodeError(code, message, error.get("data")))
-            case {"result": result} if not reply.get("error"):
+            case {"id": to, "error": {"code": int(code), "message": str(message)} as error}:
+                if to == own_id or (to is None and code in OF_A_REQUEST):
+                    return Answer(None, NodeError(code, message, error.get("data")))
+            case {"id": to, "result": result} if to == own_id and not reply.get("error"):
                 return Answer(result, None)
     return None
 

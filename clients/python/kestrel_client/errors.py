@@ -18,6 +18,7 @@ class Code(IntEnum):
     CANNOT_TELL = -32002
     REJECTED = -32003
     BUSY_OR_LIMIT = -32005
+    DENIED = -32007
     DOUBT_OR_REPEAT = -32010
     BAD_PARAMETER = -32602
     DISK_FAULT = -32603
@@ -25,6 +26,18 @@ class Code(IntEnum):
 
 class KestrelError(Web3Exception):
     """The base of this package's errors."""
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A pool of processes hangs on a result that it cannot unpickle by calling `__init__`."""
+        return blank, (type(self),), {**vars(self), "args": self.args}
+
+
+def blank(kind: type[KestrelError]) -> KestrelError:
+    return kind.__new__(kind)
+
+
+class CallersError(KestrelError):
+    """It is no use to repeat the call until the caller has put something right."""
 
 
 class NodeError(KestrelError):

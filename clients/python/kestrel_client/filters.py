@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 
 from kestrel_client.endpoints import Call, Endpoints
 from kestrel_client.errors import Code, KestrelError, NodeError
+from kestrel_client.forks import PerProcess
 
 # The most that a node searches in one call.
 SEARCH_BLOCKS = 10_000
@@ -53,7 +54,7 @@ class Filter:
             message = "invalid blockHash: a filter takes a range, so use eth_getLogs"
             raise NodeError(Code.BAD_PARAMETER, message)
         first, self.last = (block_in(criteria or {}, field) for field in ("fromBlock", "toBlock"))
-        self.endpoints, self.criteria, self.turn = endpoints, criteria, threading.Lock()
+        self.endpoints, self.criteria, self.turn = endpoints, criteria, PerProcess(threading.Lock)
         # The newest block that it has seen. All that it has given lies at or below this one.
         self.head = existing_header(endpoints, "latest")
         self.next = self.head.number + 1 if first is None else first
@@ -63,7 +64,7 @@ class Filter:
     def changes(self) -> list[Any]:
         """While one poll is under way, another gets nothing."""
         found: list[Any] = []
-        if not self.turn.acquire(blocking=False):
+        if not (turn := self.turn.get()).acquire(blocking=False):
             return found
         try:
             self.follow_head()
@@ -77,7 +78,7 @@ class Filter:
             if not found:
                 raise
         finally:
-            self.turn.release()
+            turn.release()
         return found
 
     def follow_head(self) -> None:

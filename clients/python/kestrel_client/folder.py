@@ -2,13 +2,15 @@
 
 import hashlib
 import os
+import re
 import tempfile
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
 
 class FolderStore:
-    """The folder must exist: a new one, as after a failed mount, would repeat every payment."""
+    """The folder must exist."""
 
     def __init__(self, folder: str | os.PathLike[str]) -> None:
         self._folder = Path(folder)
@@ -27,6 +29,11 @@ class FolderStore:
             with suppress(FileExistsError):
                 os.link(draft.name, self._path(key))
         return self._read(key)
+
+    def some(self, matches: Callable[[str], object]) -> bool:
+        with os.scandir(self._folder) as files:
+            records = (Path(it) for it in files if re.fullmatch("[0-9a-f]{64}", it.name))
+            return any(matches(it.read_text("utf-8")) for it in records)
 
     def _path(self, key: str) -> Path:
         return self._folder / hashlib.sha256(key.encode()).hexdigest()

@@ -10,7 +10,7 @@ from web3.providers import JSONBaseProvider
 from web3.types import RPCEndpoint, RPCResponse
 
 from kestrel_client.connection import Connection
-from kestrel_client.deadlines import with_deadline
+from kestrel_client.entries import with_deadline
 from kestrel_client.errors import NodeError
 
 

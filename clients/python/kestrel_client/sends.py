@@ -2,7 +2,6 @@
 
 import math
 import re
-import secrets
 import threading
 import time
 from collections import OrderedDict
@@ -12,10 +11,10 @@ from functools import partial
 from typing import Any
 
 from web3 import Web3
-from web3.constants import ADDRESS_ZERO
 
 from kestrel_client.endpoints import Answer, Call, Endpoints
 from kestrel_client.errors import AlreadyAccepted, Code, InDoubt, KestrelError, NodeError
+from kestrel_client.forks import PerProcess
 from kestrel_client.outcomes import POLL_S, receipt_call
 from kestrel_client.reasons import LASTING
 
@@ -23,14 +22,7 @@ from kestrel_client.reasons import LASTING
 REMEMBERED = 65_536
 # The node's default and its limit for the wait of a synchronous send.
 USUAL_SYNC_MS, LONGEST_SYNC_MS = 8_000, 55_000
-# What `payment_id` adds to a transaction's gas. An estimate includes it.
-PAYMENT_ID_GAS = 4_300
 ACCEPTED = (Code.DOUBT_OR_REPEAT, Code.NOT_FINAL_YET)
-
-
-def payment_id() -> Any:
-    """An access list that makes a payment's bytes differ from those of every equal payment."""
-    return [{"address": ADDRESS_ZERO, "storageKeys": [f"0x{secrets.token_hex(32)}"]}]
 
 
 def hash_of(signed: Any) -> str:
@@ -50,7 +42,7 @@ def is_of_a_copy(error: NodeError) -> bool:
 
 class RecentHashes:
     def __init__(self) -> None:
-        self.lock = threading.Lock()
+        self.lock = PerProcess(threading.Lock)
         # Oldest first.
         self.hashes: OrderedDict[str, None] = OrderedDict()
 
@@ -59,7 +51,7 @@ class RecentHashes:
 
     def add(self, tx_hash: str) -> bool:
         """Gives whether it is new."""
-        with self.lock:
+        with self.lock.get():
             if tx_hash in self:
                 return False
             self.hashes[tx_hash] = None
@@ -82,6 +74,15 @@ class Sends:
             raise answer.error
         self.reported.add(tx_hash)
         return tx_hash
+
+    def try_once(self, signed: str, until: float) -> NodeError | None:
+        """Makes one attempt, and gives the node's error unless the bytes are accepted."""
+        call = Call("eth_sendRawTransaction", [signed], until=until, is_once=True)
+        error = self.post(call, tx_hash := hash_of(signed)).error
+        if error and not is_of_a_copy(error):
+            return error
+        self.reported.add(tx_hash)
+        return None
 
     def send(self, call: Call, signed: Any) -> str:
         """`eth_sendRawTransaction`"""
@@ -119,12 +120,15 @@ class Sends:
             return tx_hash, answer
         raise error if error and error.code not in ACCEPTED else AlreadyAccepted(tx_hash)
 
-    def exchange(self, call: Call, signed: Any) -> tuple[str, Answer]:
-        tx_hash = hash_of(signed)
+    def post(self, call: Call, tx_hash: str) -> Answer:
         note = partial(self.unanswered.add, tx_hash)
         call = replace(call, may_be_stale=lambda _: True, on_unanswered=note)
+        return self.endpoints.exchange(call)
+
+    def exchange(self, call: Call, signed: Any) -> tuple[str, Answer]:
+        tx_hash = hash_of(signed)
         try:
-            answer = self.endpoints.exchange(call)
+            answer = self.post(call, tx_hash)
         except KestrelError as cause:
             raise InDoubt(tx_hash, signed, str(cause)) from cause
         error = answer.error

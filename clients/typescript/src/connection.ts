@@ -1,11 +1,17 @@
-import { type Settlement, type Settling, settle } from "./deadlines.ts";
 import { type Call, Endpoints, type Options } from "./endpoints.ts";
 import { Code, type Hex, NodeError } from "./errors.ts";
 import { type Criteria, Filter } from "./filters.ts";
 import { type Batch, type Payee, incoming } from "./incoming.ts";
+import { type State, settling } from "./machine.ts";
 import { type Outcome, isReceipt, outcome } from "./outcomes.ts";
-import { Sends, randomHex } from "./sends.ts";
-import { type Stoppable, within } from "./waits.ts";
+import { Sends, hashOf, randomHex } from "./sends.ts";
+import { type Clerk, type Settlement, run } from "./verdicts.ts";
+import { type Limited, type Stoppable, within } from "./waits.ts";
+
+export interface Settling extends Limited {
+  /** @deprecated It has no effect, since any call may be a repeat. Release 0.7.0 removes it. */
+  isResumed?: boolean;
+}
 
 const MOST_FILTERS = 10_000;
 
@@ -36,7 +42,7 @@ export class Connection {
    * Sends a transaction until it is accepted, by this call or before, and gives its hash. So it is
    * safe to repeat, after a crash too, if no other payment has these bytes: see `paymentId`.
    *
-   * @throws {NodeError} if it is rejected.
+   * @throws {NodeError} if it is rejected, which is no verdict: a repeat may pass.
    * @throws {InDoubt} if there was no clear answer.
    */
   deliver(signed: string, { signal }: Stoppable = {}): Promise<Hex> {
@@ -54,12 +60,18 @@ export class Connection {
 
   /**
    * Delivers a payment, and waits until it is `paid` or `not paid`. If it cannot tell in time, the
-   * verdict is `unknown`. Like `deliver`, it is safe to repeat.
+   * verdict is `unknown`. Like `deliver`, it is safe to repeat if no other payment has these bytes.
+   *
+   * A rejection that may pass, such as `insufficient_funds`, is `unknown` until `acceptBefore`.
    */
-  settle(signed: string, options: Settling = {}): Promise<Settlement> {
-    return within(options, (signal) =>
-      settle(this.#endpoints, this.#sends, signed as Hex, signal, options.isResumed),
-    );
+  async settle(signed: string, options: Settling = {}): Promise<Settlement> {
+    const first = settling({ signed: signed as Hex, hash: hashOf(signed) });
+    return within(options, (signal) => this.run(first, signal)) as Promise<Settlement>;
+  }
+
+  /** @internal For `Payer`. */
+  run(first: State, signal: AbortSignal, clerk?: Clerk) {
+    return run([this.#endpoints, this.#sends], first, signal, clerk);
   }
 
   /**
@@ -107,6 +119,9 @@ export class Connection {
         return this.#filters.delete(first) || ask({ isOnce: true });
       case "eth_getTransactionReceipt":
         return ask({ mayBeStale: isReceipt });
+      // Block 0 is the same however stale the node is.
+      case "eth_getHeaderByNumber":
+        return ask({ mayBeStale: (header) => Boolean(header) && first === "0x0" });
       // These say for themselves that the node cannot tell, with `unknown` and with `stale`.
       case "kestrel_getTransactionStatus":
       case "kestrel_getWithdrawalStatus":

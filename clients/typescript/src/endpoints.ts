@@ -2,7 +2,7 @@
 
 import { Code, NoAnswer, NodeError, OlderHistory } from "./errors.ts";
 import { LONGEST_TOKEN_LIFE_MS, TOKEN_HEADER, Tokens, type Viewer } from "./tokens.ts";
-import { anyOf, sleep } from "./waits.ts";
+import { sleep, within } from "./waits.ts";
 
 export interface Options {
   /** No new attempt at a call starts after this long. The default is 120,000. */
@@ -27,7 +27,7 @@ export interface Call {
   signal?: AbortSignal;
   /** How much longer than usual the node may take. */
   heldMs?: number;
-  /** The node's answer moves its own cursor, so a second attempt would hide a gap. */
+  /** Makes one attempt, as when the answer moves a node's cursor, and a second would hide a gap. */
   isOnce?: boolean;
   /** Whether the result is of use even if it is true only of an earlier block. */
   mayBeStale?: (result: unknown) => boolean;
@@ -75,6 +75,20 @@ const LONGEST_PAUSE_MS = 2_000;
 const TURNED_AWAY = [408, 429];
 /** The causes with which Node.js fails before it has a connection. A browser names none. */
 const NOT_CONNECTED = ["ECONNREFUSED", "ENOTFOUND", "EAI_AGAIN", "UND_ERR_CONNECT_TIMEOUT"];
+/** A node gives these for a whole request, with no ID. */
+const OF_A_REQUEST = [-32700, -32600, Code.busyOrLimit, Code.denied];
+/** A browser sends a request again when a reused connection closes, and shows only the last reply. */
+const REPEATS_UNSEEN = "XMLHttpRequest" in globalThis || "WorkerGlobalScope" in globalThis;
+
+/** The jitter keeps wallets that failed together from returning together. */
+export const pauseMs = (failures: number) =>
+  (Math.min(FIRST_PAUSE_MS * 2 ** (failures - 1), LONGEST_PAUSE_MS) * (1 + Math.random())) / 2;
+
+/** It is a number, as viem's are, since a node holds some calls for viem's sake. */
+function randomId() {
+  const [high, low] = crypto.getRandomValues(new Uint32Array(2));
+  return (high >>> 12) * 2 ** 32 + low;
+}
 
 export class Endpoints {
   readonly urls: readonly string[];
@@ -119,14 +133,15 @@ export class Endpoints {
 
   /** Gives a result or a definite error. Throws `NoAnswer` once its patience is spent. */
   async exchange(call: Call): Promise<Answer> {
-    const { method, params = [], signal } = call;
-    const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method, params });
+    const { method, signal } = call;
     const deadline = performance.now() + (call.isOnce ? 0 : this.#options.patienceMs);
-    let [mayHaveRun, mayRenew] = [false, true];
+    let [mayHaveRun, mayRenew] = [REPEATS_UNSEEN, true];
+    if (REPEATS_UNSEEN) call.onUnanswered?.();
     for (let attempts = 1; ; attempts++) {
+      signal?.throwIfAborted();
       const index = this.#current;
       const token = this.#isPrivate && method !== CHAIN_ID ? await this.token(signal) : undefined;
-      const reply = await this.#attempt(this.urls[index], body, call, token);
+      const reply = await this.#attempt(this.urls[index], call, token);
       if (!(reply instanceof Failure)) return { ...reply, mayHaveRun };
       if (reply instanceof Unauthenticated && this.#tokens && mayRenew) {
         if (token) this.#tokens.drop(token);
@@ -134,9 +149,10 @@ export class Endpoints {
         continue;
       }
       if (reply.fate === "unanswered") call.onUnanswered?.();
-      signal?.throwIfAborted();
       mayHaveRun ||= reply.fate !== "not run";
+      // A caller's limit may be shorter than an attempt's, and must not tie it to a frozen node.
       this.#current = (index + 1) % this.urls.length;
+      signal?.throwIfAborted();
       const leftMs = deadline - performance.now();
       if (leftMs <= 0 || (!reply.canPass && attempts >= this.urls.length)) {
         if (reply instanceof Unauthenticated) {
@@ -147,9 +163,7 @@ export class Endpoints {
         const Kind = reply instanceof OfAnOlderHistory ? OlderHistory : NoAnswer;
         throw new Kind(`no clear answer to ${method} after attempt ${attempts}, at ${last}`);
       }
-      // The jitter keeps wallets that failed together from returning together.
-      const pauseMs = Math.min(FIRST_PAUSE_MS * 2 ** (attempts - 1), LONGEST_PAUSE_MS);
-      await sleep(Math.min((pauseMs * (1 + Math.random())) / 2, leftMs), signal);
+      await sleep(Math.min(pauseMs(attempts), leftMs), signal);
     }
   }
 
@@ -160,29 +174,35 @@ export class Endpoints {
     return { result: result as T, recovery };
   }
 
-  async #attempt(url: string, body: string, call: Call, token?: string) {
-    const timeout = AbortSignal.timeout(this.#options.timeoutMs + (call.heldMs ?? 0));
+  async #attempt(url: string, call: Call, token?: string) {
+    const [id, { method, params = [], signal, heldMs = 0 }] = [randomId(), call];
+    const request = {
+      method: "POST",
+      headers: {
+        ...this.#options.headers,
+        ...(token && { [TOKEN_HEADER]: token }),
+        "content-type": "application/json",
+      },
+      body: JSON.stringify({ jsonrpc: "2.0", id, method, params }),
+    };
+    const post = async (signal: AbortSignal) => {
+      const response = await fetch(url, { ...request, signal });
+      return [response, await response.text()] as const;
+    };
     let response, text;
     try {
-      response = await fetch(url, {
-        method: "POST",
-        headers: {
-          ...this.#options.headers,
-          ...(token && { [TOKEN_HEADER]: token }),
-          "content-type": "application/json",
-        },
-        body,
-        signal: anyOf(timeout, call.signal),
-      });
-      text = await response.text();
+      const timeoutMs = this.#options.timeoutMs + heldMs;
+      [response, text] = await within({ signal, timeoutMs }, post);
     } catch (error) {
-      if (timeout.aborted) return new Failure("no reply in time", "unanswered");
-      const { cause } = error as { cause?: { code: string } };
+      if ((error as Error)?.name === "TimeoutError") {
+        return new Failure("no reply in time", "unanswered");
+      }
+      const { cause } = (error ?? {}) as { cause?: { code: string } };
       const hasLeft = !cause || !NOT_CONNECTED.includes(cause.code);
       return new Failure(`${cause ?? error}`, hasLeft ? "unanswered" : "not run");
     }
     const { ok, status, headers } = response;
-    const reply = parse(text);
+    const reply = parse(text, id);
     if (reply?.error?.reason === "unauthenticated") return new Unauthenticated(reply.error);
     if (!ok) {
       const isTurnedAway = TURNED_AWAY.includes(status);
@@ -193,7 +213,7 @@ export class Endpoints {
         isTurnedAway || status >= 500,
       );
     }
-    if (!reply) return new Failure("the reply is not JSON-RPC", "unanswered");
+    if (!reply) return new Failure("the reply is not JSON-RPC for this request", "unanswered");
     const unclear = reply.error && failureOf(reply.error);
     if (unclear) return unclear;
     if (call.isTurnedAway?.(reply.result)) return new Failure("it is overloaded", "not run");
@@ -213,9 +233,11 @@ export class Endpoints {
   }
 }
 
-function parse(text: string): Pick<Answer, "result" | "error"> | undefined {
+/** A proxy or a shared socket can bring another request's reply, which is no answer. */
+function parse(text: string, ownId: number): Pick<Answer, "result" | "error"> | undefined {
   try {
-    const { result, error } = JSON.parse(text);
+    const { id, result, error } = JSON.parse(text);
+    if (id !== ownId && !(id === null && OF_A_REQUEST.includes(error?.code))) return undefined;
     if (!error) return result === undefined ? undefined : { result };
     if (typeof error.code !== "number" || typeof error.message !== "string") return undefined;
     return { error: new NodeError(error) };

@@ -25,6 +25,9 @@ export interface ErrorObject {
 
 export class KestrelError extends Error {}
 
+/** It is no use to repeat the call until the caller has put something right. */
+export class CallersError extends KestrelError {}
+
 /** A definite error of JSON-RPC. For a send, the code -32003 means that it is not accepted. */
 export class NodeError extends KestrelError implements ErrorObject {
   override name = "NodeError";

@@ -20,12 +20,12 @@ import {
   makeError,
 } from "ethers";
 import { type Connection, connectionTo } from "./connection.ts";
-import { ACCEPT_WITHIN_MS, missingLimit } from "./deadlines.ts";
+import { ACCEPT_WITHIN_MS, missingEntries } from "./entries.ts";
 import { type Hex, NoAnswer, NodeError } from "./errors.ts";
 import type { Account } from "./payer.ts";
 import { Poller, type Polls } from "./poller.ts";
 import type { Viewer } from "./tokens.ts";
-import { anyOf, sleep } from "./waits.ts";
+import { sleep, within } from "./waits.ts";
 
 /**
  * A copy of the wallet with all that this package adds: its provider, `acceptBefore` in each
@@ -49,12 +49,12 @@ export const accountOf = (
     (await wallet.signTransaction({ ...rest, type: 2, gasLimit: gas })) as Hex,
 });
 
-/** Changes the signer, so that each transaction that it populates or sends has `acceptBefore`. */
+/** Changes the signer, so that each transaction that it populates or sends has an ID and `acceptBefore`. */
 export function withDeadlines<T extends Signer>(signer: T, withinMs = ACCEPT_WITHIN_MS): T {
   const populate = signer.populateTransaction.bind(signer);
   signer.populateTransaction = async (request) => {
     const own = accessListify(request.accessList ?? []);
-    const { entries, gas } = missingLimit(own, request.type === 0, withinMs);
+    const { entries, gas } = missingEntries(own, request.type === 0, withinMs);
     const gasLimit = request.gasLimit && getBigInt(request.gasLimit) + gas;
     // With a `gasPrice` and no type, ethers would make it a legacy transaction.
     const type = request.type ?? (request.gasPrice == null ? undefined : 1);
@@ -113,19 +113,19 @@ export class KestrelProvider extends JsonRpcProvider {
 
   override async waitForTransaction(hash: string, confirms?: number | null, ms?: number | null) {
     if (confirms === 0) return this.getTransactionReceipt(hash);
-    const timeUp = ms == null ? undefined : AbortSignal.timeout(ms);
-    const signal = anyOf(this.#destroyed.signal, timeUp);
-    try {
+    const limits = { signal: this.#destroyed.signal, timeoutMs: ms ?? Infinity };
+    const waiting = within(limits, async (signal) => {
       for (; ; await sleep(this.pollingInterval, signal)) {
         const receipt = await this.#receipt(hash, signal).catch((error) => {
           if (!(error instanceof NoAnswer)) throw error;
         });
         if (receipt && (await receipt.confirmations()) >= (confirms ?? 1)) return receipt;
       }
-    } catch (error) {
-      if (!timeUp?.aborted) throw error;
+    });
+    return waiting.catch((error) => {
+      if (error?.name !== "TimeoutError") throw error;
       throw makeError("timeout", "TIMEOUT", { operation: "waitForTransaction", reason: "timeout" });
-    }
+    });
   }
 
   override _getSubscriber(subscription: Subscription): Subscriber {

@@ -1,14 +1,11 @@
 /// <reference types="node" />
 
 import { createHash, randomUUID } from "node:crypto";
-import { link, open, readFile, rm, stat, writeFile } from "node:fs/promises";
+import { link, open, opendir, readFile, rm, stat } from "node:fs/promises";
 import { join } from "node:path";
-import type { Store } from "./nonces.ts";
+import type { Store } from "./store.ts";
 
-/**
- * A store with a file for each record, in a folder on a local disk. The folder must exist, since a
- * new one in its place, as after a failed mount, would let every payment be made again.
- */
+/** A store with a file for each record, in a folder that exists on a local disk. */
 export class FolderStore implements Store {
   constructor(private readonly folder: string) {}
 
@@ -23,12 +20,25 @@ export class FolderStore implements Store {
   async add(key: string, value: string) {
     const draft = join(this.folder, `${randomUUID()}.draft`);
     try {
-      await writeFile(draft, value, { flush: true });
+      const file = await open(draft, "wx");
+      // Before Node.js 20.10, `writeFile` ignores its option `flush`.
+      await file
+        .writeFile(value)
+        .then(() => file.sync())
+        .finally(() => file.close());
       await link(draft, this.#path(key)).catch(unless("EEXIST"));
     } finally {
       await rm(draft, { force: true });
     }
     return (await this.get(key))!;
+  }
+
+  async some(matches: (value: string) => boolean) {
+    for await (const { name } of await opendir(this.folder)) {
+      if (!/^[\da-f]{64}$/.test(name)) continue;
+      if (matches(await readFile(join(this.folder, name), "utf8"))) return true;
+    }
+    return false;
   }
 
   #path(key: string) {

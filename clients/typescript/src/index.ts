@@ -2,8 +2,8 @@
 // can, so this package keeps the bytes and the cursors. Nothing here needs viem, ethers or Node.js.
 
 export { Connection } from "./connection.ts";
-export { ACCEPT_BEFORE_GAS, type Settlement, acceptBefore } from "./deadlines.ts";
 export type { Options } from "./endpoints.ts";
+export { ACCEPT_BEFORE_GAS, PAYMENT_ID_GAS, acceptBefore, paymentId } from "./entries.ts";
 export {
   AlreadyAccepted,
   type Hex,
@@ -15,9 +15,11 @@ export {
   OlderHistory,
 } from "./errors.ts";
 export type { Batch, Payee, Received } from "./incoming.ts";
-export { type Store, StoreIsBehind } from "./nonces.ts";
+export { StoreIsBehind } from "./nonces.ts";
 export type { Outcome } from "./outcomes.ts";
-export { type Account, IdReused, type Payment, Payer, type Paying, type Verdict } from "./payer.ts";
+export { type Account, IdReused, Payer, type Paying } from "./payer.ts";
 export type { Reason, RefusalReason, RejectionReason } from "./reasons.ts";
-export { PAYMENT_ID_GAS, paymentId } from "./sends.ts";
+export { type Store, WrongStore } from "./store.ts";
+export type { Payment } from "./terms.ts";
 export type { Viewer } from "./tokens.ts";
+export type { Settlement, Verdict } from "./verdicts.ts";

@@ -3,19 +3,13 @@
 // Each attempt's hash is saved under its nonce before it is sent. So if the transaction before the
 // next nonce is one of those, the store has all that was signed up to then.
 
-import { type Hex, KestrelError } from "./errors.ts";
+import { CallersError, type Hex, KestrelError } from "./errors.ts";
+import type { Store } from "./store.ts";
 
 /** With these, a transaction does not have its nonce. */
 const FREE = ["refusing", "refused", "expired"];
 
-/** Durable records that never change. Every process that pays from a wallet must use the same. */
-export interface Store {
-  get(key: string): Promise<string | undefined>;
-  /** Saves `value` unless the key has one, atomically. Gives the key's value once that is durable. */
-  add(key: string, value: string): Promise<string>;
-}
-
-export class StoreIsBehind extends KestrelError {
+export class StoreIsBehind extends CallersError {
   override name = "StoreIsBehind";
 
   constructor(readonly nonce: number) {
@@ -26,10 +20,10 @@ export class StoreIsBehind extends KestrelError {
   }
 }
 
-export class Nonces {
-  /** The one that this process has checked and saved last. */
-  #last?: number;
+/** It may just have been refused, and the node then names another nonce. */
+export class NonceIsFree extends KestrelError {}
 
+export class Nonces {
   constructor(
     private readonly store: Store,
     private readonly address: Hex,
@@ -38,20 +32,18 @@ export class Nonces {
 
   /** Throws unless the store knows what took the nonce before this one. */
   async check(nonce: number, statusOf: (hash: string) => Promise<unknown>) {
-    if (nonce <= this.first || this.#last === nonce - 1 || this.#last === nonce) return;
+    if (nonce <= this.first) return;
     let place = 0;
     for (let hash; (hash = await this.store.get(this.#key(nonce - 1, place))); place++) {
       const found = (await statusOf(hash)) as { status: string } | null;
       if (found && !FREE.includes(found.status)) return;
     }
     if (place === 0) throw new StoreIsBehind(nonce - 1);
-    // It may just have been refused.
-    throw new KestrelError(`no transaction of this store has nonce ${nonce - 1} now`);
+    throw new NonceIsFree(`no transaction of this store has nonce ${nonce - 1} now`);
   }
 
   async save(nonce: number, hash: Hex) {
     for (let place = 0; (await this.store.add(this.#key(nonce, place), hash)) !== hash;) place++;
-    this.#last = nonce;
   }
 
   #key(nonce: number, place: number) {

@@ -1,37 +1,19 @@
 // Makes each payment once, by the caller's ID for it, through crashes and beside other processes.
-//
-// A payment's records are a list that only grows: its signed attempts, and then its verdict. Each is
-// saved before it is acted on, and an attempt is added only once the last one can never run.
+// `machine.ts` decides what to do, and this does the parts that need the store or the account.
 
-import { keccak_256 } from "@noble/hashes/sha3";
-import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils";
-import type { Connection } from "./connection.ts";
-import {
-  ACCEPT_WITHIN_MS,
-  type NotPaid,
-  type Paid,
-  type Unknown,
-  acceptBefore,
-} from "./deadlines.ts";
-import { Code, type Hex, KestrelError, NodeError } from "./errors.ts";
-import { Nonces, type Store, StoreIsBehind } from "./nonces.ts";
+import type { Connection, Settling } from "./connection.ts";
+import { ACCEPT_WITHIN_MS, acceptBefore } from "./entries.ts";
+import { CallersError, Code, type Hex, NodeError } from "./errors.ts";
+import { type Entry, type Event, type State, paying } from "./machine.ts";
+import { NonceIsFree, Nonces } from "./nonces.ts";
 import { PASSING, type Reason } from "./reasons.ts";
-import { hashOf, paymentId } from "./sends.ts";
+import { hashOf } from "./sends.ts";
+import { Owner, type Store } from "./store.ts";
+import { type Payment, type Terms, termsOf } from "./terms.ts";
+import type { Verdict } from "./verdicts.ts";
 import { type Limited, unlessAborted, within } from "./waits.ts";
 
-/** One call of `pay` settles at most this many attempts that it has signed or found. */
-const MOST_ATTEMPTS = 8;
-const REFERENCE_BYTES = 140;
-
-export interface Payment {
-  to: Hex;
-  value?: bigint;
-  data?: Hex;
-  /** Text for the payee, such as an invoice's number. It is sent after any `data`. */
-  reference?: string;
-}
-
-export interface Paying extends Limited {
+export interface Paying extends Settling {
   /** How soon the chain must accept each attempt. The default is 60,000. */
   acceptWithinMs?: number;
   /** Signs it again if it expires, for a payment that nobody is waiting at a till for. */
@@ -39,9 +21,6 @@ export interface Paying extends Limited {
   /** With a higher estimate it is not paid, so that a payee's code cannot run up the fee. */
   mostGas?: bigint;
 }
-
-/** A payment that was never signed has no `hash`. */
-export type Verdict = ({ hash: Hex } & Paid) | ({ hash?: Hex } & (NotPaid | Unknown));
 
 export interface Unsigned {
   type: "eip1559";
@@ -62,7 +41,7 @@ export interface Account {
   signTransaction(transaction: Unsigned): Promise<Hex>;
 }
 
-export class IdReused extends KestrelError {
+export class IdReused extends CallersError {
   override name = "IdReused";
 
   constructor(readonly id: string) {
@@ -70,18 +49,13 @@ export class IdReused extends KestrelError {
   }
 }
 
-type Terms = Record<"from" | "to" | "value" | "data", Hex>;
-type Attempt = { signed: Hex; tip: string };
-type Ending = { hash?: Hex; blockNumber?: string; reason?: Reason; rejection?: Reason };
-type Saved = { terms: Terms } & (Attempt | Ending);
-
 /** One call of `pay`. */
 interface Order extends Paying {
   id: string;
   terms: Terms;
   signal: AbortSignal;
-  /** That of the last attempt. */
-  hash?: Hex;
+  /** It has this while it is its turn to take a nonce. */
+  endTurn?: () => void;
 }
 
 export class Payer {
@@ -89,6 +63,7 @@ export class Payer {
   #turn: Promise<unknown> = Promise.resolve();
   /** A sender's price floor is a price that it has used. */
   #highestTip = 0n;
+  readonly #owner: Owner;
   readonly #nonces?: Nonces;
 
   /**
@@ -102,7 +77,18 @@ export class Payer {
     private readonly store: Store,
     { firstNonce }: { firstNonce?: number } = {},
   ) {
+    this.#owner = new Owner(connection, store, account.address);
     if (firstNonce !== undefined) this.#nonces = new Nonces(store, account.address, firstNonce);
+  }
+
+  /**
+   * Makes the store this wallet's, on this chain. Call it once, when you set the service up, and never
+   * as it starts: an empty store in the place of a lost one would make every payment again.
+   *
+   * @throws {WrongStore} if that has been done.
+   */
+  createStore(options: Limited = {}): Promise<void> {
+    return within(options, (signal) => unlessAborted(this.#owner.create(signal), signal));
   }
 
   /**
@@ -112,83 +98,65 @@ export class Payer {
    * It throws only for a bad argument, or an error of the store or the account. That is as `unknown`.
    *
    * @throws {IdReused} if the ID was given for another payment.
+   * @throws {WrongStore} if the store was not made for this wallet and this chain.
    */
   async pay(id: string, payment: Payment, options: Paying = {}): Promise<Verdict> {
     if (typeof id !== "string" || !id) throw new TypeError("a payment's ID must be some text");
     const terms = termsOf(this.account.address, payment);
     return within(options, async (signal) => {
       const order: Order = { ...options, id, terms, signal };
-      try {
-        return await this.#pay(order);
-      } catch (error) {
-        const isTheCallers = error instanceof IdReused || error instanceof StoreIsBehind;
-        const isOfTheChain = error instanceof KestrelError && !isTheCallers;
-        if (!isOfTheChain && !(signal.aborted && error === signal.reason)) throw error;
-        const cause = error instanceof Error ? error : new Error(`${error}`);
-        return { hash: order.hash, verdict: "unknown", cause };
-      }
+      const clerk = (state: State) => this.#perform(order, state);
+      const first = paying(Boolean(options.renewsExpired));
+      return this.connection.run(first, signal, clerk).finally(() => order.endTurn?.());
     });
   }
 
-  async #pay(order: Order): Promise<Verdict> {
+  async #perform(order: Order, state: State): Promise<Event | undefined> {
     const { id, terms, signal } = order;
-    const key = (place: number) => `${place} ${id}`;
-    let place = 0;
-    let record: string | undefined;
-    for (let next; (next = await unlessAborted(this.store.get(key(place)), signal)); place++) {
-      record = next;
-    }
-    let saved = read(order, record ?? (await this.#attempt(key(place++), order)));
-    for (let attempts = 1; "signed" in saved; attempts++) {
-      // Another process may send the same attempt, so no rejection counts unless it lasts.
-      const settling = { signal, timeoutMs: Infinity, isResumed: true };
-      const end = await this.connection.settle(saved.signed, settling);
-      order.hash = end.hash;
-      if (end.verdict === "unknown") return end;
-      const reason = end.verdict === "paid" ? undefined : (end.rejection ?? end.reason);
-      const hasExpired = end.verdict === "not paid" && end.reason === "expired";
-      if (PASSING.has(reason) || (hasExpired && order.renewsExpired)) {
-        if (attempts === MOST_ATTEMPTS) throw new KestrelError(`its last attempt got ${reason}`);
-        const outbid = reason === "price_floor" ? BigInt(saved.tip) : undefined;
-        record = await this.#attempt(key(place++), order, outbid);
-      } else {
-        const why = end.verdict === "paid" ? { ...end, blockNumber: `${end.blockNumber}` } : end;
-        const adding = this.store.add(key(place++), JSON.stringify({ terms, ...why }));
-        record = await unlessAborted(adding, signal);
+    const { action, entry, place, outbid } = state;
+    const inTime = <T>(work: Promise<T>) => unlessAborted(work, signal);
+    const key = `${place} ${id}`;
+    const stored = async (record?: string): Promise<Event> => {
+      const entry = record == null ? null : parse(order, record);
+      if (action === "read" && entry && "blockNumber" in entry) {
+        await inTime(this.#owner.checkPaid(entry.hash!, signal));
       }
-      saved = read(order, record);
+      return { type: "stored", entry };
+    };
+    if (!state.fresh && !(action === "save" && "signed" in entry!)) order.endTurn?.();
+    switch (action) {
+      case "read":
+        if (place === 0) await inTime(this.#owner.check(signal));
+        return stored(await inTime(this.store.get(key)));
+      case "sign": {
+        await this.#takeTurn(order);
+        const other = await inTime(this.store.get(key));
+        if (other != null) return stored(other);
+        const sign = () => this.#sign(order, outbid === undefined ? undefined : BigInt(outbid));
+        const entry = await sign().catch((error) => {
+          if (error instanceof NonceIsFree) return sign();
+          throw error;
+        });
+        // The volume may have gone while this waited.
+        await inTime(this.#owner.check(signal));
+        return { type: "signed", entry };
+      }
+      case "save":
+        return stored(await inTime(this.store.add(key, JSON.stringify({ terms, ...entry }))));
     }
-    const { hash, blockNumber, reason, rejection } = saved;
-    return reason === undefined
-      ? { hash: hash!, verdict: "paid", blockNumber: BigInt(blockNumber!) }
-      : { hash, verdict: "not paid", reason, rejection };
   }
 
-  /** Signs, saves and sends a new attempt, unless the key has a record. Gives the key's record. */
-  #attempt(key: string, order: Order, outbid?: bigint): Promise<string> {
-    const { terms, signal } = order;
-    const attempt = this.#turn.then(async () => {
-      signal.throwIfAborted();
-      const other = await unlessAborted(this.store.get(key), signal);
-      if (other) return other;
-      const made = await this.#sign(order, outbid);
-      if ("signed" in made) order.hash = hashOf(made.signed);
-      const own = JSON.stringify({ terms, ...made });
-      const record = await unlessAborted(this.store.add(key, own), signal);
-      if (record === own && "signed" in made) {
-        // `settle` repeats this, and judges any error.
-        await this.connection.deliver(made.signed, { signal }).catch(() => {});
-      }
-      return record;
-    });
-    this.#turn = attempt.catch(() => {});
-    return unlessAborted(attempt, signal);
+  #takeTurn(order: Order) {
+    const earlier = this.#turn;
+    const own = new Promise<void>((resolve) => (order.endTurn = resolve));
+    this.#turn = earlier.then(() => own);
+    return unlessAborted(earlier, order.signal);
   }
 
   /** A payment whose estimate fails ends there. */
-  async #sign(order: Order, outbid?: bigint): Promise<Attempt | Ending> {
+  async #sign(order: Order, outbid?: bigint): Promise<Entry> {
     const { terms, signal, acceptWithinMs = ACCEPT_WITHIN_MS } = order;
-    const entries = () => [...paymentId(), ...acceptBefore(Date.now() + acceptWithinMs)];
+    const entries = () => acceptBefore(Date.now() + acceptWithinMs);
     const ask = (method: string, ...params: unknown[]) =>
       this.connection.request({ method, params }, { signal });
     const statusOf = (hash: string) => ask("kestrel_getTransactionStatus", hash);
@@ -224,9 +192,9 @@ export class Payer {
       maxPriorityFeePerGas: tip,
     });
     const signed = await unlessAborted(signing, signal);
-    if (this.#nonces)
-      await unlessAborted(this.#nonces.save(Number(tx.nonce), hashOf(signed)), signal);
-    return { signed, tip: `${tip}` };
+    const hash = hashOf(signed);
+    if (this.#nonces) await unlessAborted(this.#nonces.save(Number(tx.nonce), hash), signal);
+    return { signed, hash, tip: `${tip}` };
   }
 }
 
@@ -242,36 +210,8 @@ function faultIn({ code, reason, message }: NodeError): Reason | undefined {
   return reason ?? (isShort ? "insufficient_funds" : "estimate_failed");
 }
 
-function read({ id, terms }: Order, record: string) {
-  const saved: Saved = JSON.parse(record);
-  const isSame = Object.entries(terms).every(([k, it]) => saved.terms[k as keyof Terms] === it);
-  if (!isSame) throw new IdReused(id);
-  return saved;
-}
-
-/** By EIP-55, an address in mixed case has a capital wherever its hash has a high digit. */
-function isMistyped(digits: string) {
-  const [lower, upper] = [digits.toLowerCase(), digits.toUpperCase()];
-  if (digits === lower || digits === upper) return false;
-  const hash = bytesToHex(keccak_256(utf8ToBytes(lower)));
-  return [...digits].some((digit, at) => digit !== (hash[at] >= "8" ? upper : lower)[at]);
-}
-
-function termsOf(from: Hex, payment: Payment): Terms {
-  const { to, value = 0n, data = "0x", reference = "", ...rest } = payment;
-  const [other] = Object.keys(rest);
-  if (other) throw new TypeError(`a payment has only to, value, data and reference: no ${other}`);
-  if (typeof value !== "bigint" || value < 0n || value >> 256n) {
-    throw new TypeError("value must be a bigint of wei");
-  }
-  if (!/^0x[\da-fA-F]{40}$/.test(to)) throw new TypeError("to must be an address");
-  if (isMistyped(to.slice(2))) throw new TypeError(`to has a wrong checksum: check ${to}`);
-  if (!/^0x([\da-fA-F]{2})*$/.test(data)) throw new TypeError("data must be 0x and bytes in hex");
-  const text = utf8ToBytes(reference);
-  if (text.length > REFERENCE_BYTES || /[\p{Cc}\p{Cs}]/u.test(reference)) {
-    throw new TypeError(`a reference has up to ${REFERENCE_BYTES} bytes, and no control character`);
-  }
-  const lower = (it: string) => it.toLowerCase() as Hex;
-  const [amount, input] = [`0x${value.toString(16)}`, data + bytesToHex(text)];
-  return { from: lower(from), to: lower(to), value: lower(amount), data: lower(input) };
+function parse({ id, terms }: Order, record: string): Entry {
+  const { terms: saved, ...entry } = JSON.parse(record);
+  if (Object.entries(terms).some(([name, it]) => saved[name] !== it)) throw new IdReused(id);
+  return entry.signed ? { ...entry, hash: hashOf(entry.signed) } : entry;
 }

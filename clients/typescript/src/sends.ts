@@ -6,20 +6,12 @@ import type { Answer, Call, Endpoints } from "./endpoints.ts";
 import { AlreadyAccepted, Code, type Hex, InDoubt, NoAnswer, NodeError } from "./errors.ts";
 import { POLL_MS, receiptOf } from "./outcomes.ts";
 import { LASTING } from "./reasons.ts";
-import { anyOf, sleep } from "./waits.ts";
+import { sleep, within } from "./waits.ts";
 
 /** How many hashes of each kind a connection remembers. */
 const REMEMBERED = 65_536;
 /** The node's default and its limit for the wait of a synchronous send. */
 const SYNC_MS = { usual: 8_000, longest: 55_000 };
-
-/** What `paymentId` adds to a transaction's gas. An estimate includes it. */
-export const PAYMENT_ID_GAS = 4_300n;
-
-/** An access list that makes a payment's bytes differ from those of every equal payment. */
-export function paymentId(): { address: Hex; storageKeys: Hex[] }[] {
-  return [{ address: `0x${"0".repeat(40)}`, storageKeys: [randomHex(32)] }];
-}
 
 export const randomHex = (bytes: number): Hex => `0x${bytesToHex(randomBytes(bytes))}`;
 
@@ -67,9 +59,13 @@ export class Sends {
     return hash;
   }
 
-  /** Something else has sent these bytes, and may have had no answer. */
-  noteUnanswered(hash: Hex) {
-    this.#unanswered.add(hash);
+  /** Makes one attempt, and gives the node's error unless the bytes are accepted. */
+  async tryOnce(signed: Hex, signal: AbortSignal) {
+    const call = { method: "eth_sendRawTransaction", params: [signed], signal, isOnce: true };
+    const hash = hashOf(signed);
+    const answer = await this.#send(call, hash);
+    if (answer.error && !isOfACopy(answer)) return answer.error;
+    this.#reported.add(hash);
   }
 
   /** `eth_sendRawTransaction` */
@@ -83,16 +79,15 @@ export class Sends {
     const [hash, answer] = await this.#sendAsNew({ ...call, heldMs }, signed);
     if (!answer.error) return answer.result;
     if (answer.error.code === Code.notFinalYet) throw answer.error;
-    const timeUp = AbortSignal.timeout(heldMs);
-    const signal = anyOf(timeUp, call.signal);
-    try {
-      for (; !timeUp.aborted; await sleep(POLL_MS, signal)) {
+    const waiting = within({ signal: call.signal, timeoutMs: heldMs }, async (signal) => {
+      for (; ; await sleep(POLL_MS, signal)) {
         const { result } = await receiptOf(this.endpoints, hash, signal);
         if (result) return result;
       }
-    } catch {
-      // Whatever ended the wait, the caller must hear that the transaction is accepted.
-    }
+    });
+    // Whatever ends the wait, the caller must hear that the transaction is accepted.
+    const receipt = await waiting.catch(() => undefined);
+    if (receipt) return receipt;
     const message = `${hash} is accepted, but not final yet; do not pay again, but wait for it`;
     throw new NodeError({ code: Code.notFinalYet, message, data: hash });
   }
@@ -108,16 +103,16 @@ export class Sends {
       : new AlreadyAccepted(hash);
   }
 
+  #send(call: Call, hash: Hex) {
+    const onUnanswered = () => this.#unanswered.add(hash);
+    return this.endpoints.exchange({ ...call, mayBeStale: () => true, onUnanswered });
+  }
+
   async #exchange(call: Call, signed: Hex) {
     const hash = hashOf(signed);
     call.signal?.throwIfAborted();
     try {
-      const onUnanswered = () => this.#unanswered.add(hash);
-      const answer = await this.endpoints.exchange({
-        ...call,
-        mayBeStale: () => true,
-        onUnanswered,
-      });
+      const answer = await this.#send(call, hash);
       const { error, mayHaveRun } = answer;
       const verdicts: number[] = [Code.rejected, Code.doubtOrRepeat, Code.notFinalYet];
       // Any other error is about this attempt alone.

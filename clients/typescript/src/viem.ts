@@ -10,7 +10,7 @@ import {
   createWalletClient,
 } from "viem";
 import { type Connection, connectionTo } from "./connection.ts";
-import { ACCEPT_WITHIN_MS, missingLimit } from "./deadlines.ts";
+import { ACCEPT_WITHIN_MS, missingEntries } from "./entries.ts";
 import { KestrelError, NodeError } from "./errors.ts";
 
 /**
@@ -27,7 +27,7 @@ export function kestrelWallet<A extends LocalAccount, C extends Chain>(
   return createWalletClient({ account, chain: withDeadlines(chain), transport }) as never;
 }
 
-/** The chain, on which each transaction that viem prepares for a local account has `acceptBefore`. */
+/** The chain, on which each transaction that viem prepares for a local account has an ID and `acceptBefore`. */
 export function withDeadlines<T extends Chain>(chain: T, withinMs = ACCEPT_WITHIN_MS): T {
   if (chain.prepareTransactionRequest) {
     throw new TypeError(
@@ -36,7 +36,7 @@ export function withDeadlines<T extends Chain>(chain: T, withinMs = ACCEPT_WITHI
   }
   const prepareTransactionRequest: Chain["prepareTransactionRequest"] = async (request) => {
     const own = request.accessList ?? [];
-    const { entries, gas } = missingLimit(own, request.type === "legacy", withinMs);
+    const { entries, gas } = missingEntries(own, request.type === "legacy", withinMs);
     const added = { accessList: [...own, ...entries], gas: request.gas && request.gas + gas };
     return { ...request, ...added } as typeof request;
   };

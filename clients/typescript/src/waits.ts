@@ -13,25 +13,41 @@ export interface Limited extends Stoppable {
 /** A timer fires at once if it is set for longer. */
 const LONGEST_TIMER_MS = 2 ** 31 - 1;
 
-export const anyOf = (...signals: (AbortSignal | undefined)[]) =>
-  AbortSignal.any(signals.filter((signal) => signal !== undefined));
+const listeners = new WeakMap<AbortSignal, Set<() => void>>();
+
+/**
+ * Gives the function that stops listening. Node.js warns when a signal has over ten listeners, and
+ * keeps whatever `AbortSignal.any` has joined to one, so each signal gets one listener for all.
+ */
+function onAbort(signal: AbortSignal | undefined, listener: () => void) {
+  if (signal?.aborted) listener();
+  if (!signal || signal.aborted) return () => {};
+  const all = listeners.get(signal) ?? new Set();
+  if (!listeners.has(signal)) {
+    listeners.set(signal, all);
+    signal.addEventListener("abort", callAll);
+  }
+  all.add(listener);
+  return () => void all.delete(listener);
+}
+
+function callAll(this: AbortSignal) {
+  listeners.get(this)!.forEach((listener) => listener());
+}
 
 /** Rejects as soon as `signal` is aborted, though `work` goes on. */
-export function unlessAborted<T>(work: Promise<T>, shared?: AbortSignal) {
-  // Node.js warns of a leak when one signal has over ten listeners.
-  const signal = anyOf(shared);
+export function unlessAborted<T>(work: Promise<T>, signal?: AbortSignal) {
   return new Promise<T>((resolve, reject) => {
-    const abort = () => reject(signal.reason);
-    if (signal.aborted) abort();
-    signal.addEventListener("abort", abort);
-    work.then(resolve, reject).finally(() => signal.removeEventListener("abort", abort));
+    const stop = onAbort(signal, () => reject(signal!.reason));
+    work.then(resolve, reject).finally(stop);
   });
 }
 
 export function sleep(ms: number, signal?: AbortSignal) {
-  let timer: ReturnType<typeof setTimeout>;
-  const rung = new Promise<void>((resolve) => (timer = setTimeout(resolve, ms)));
-  return unlessAborted(rung, signal).finally(() => clearTimeout(timer));
+  return new Promise<void>((resolve, reject) => {
+    const timer = setTimeout(() => (stop(), resolve()), ms);
+    const stop = onAbort(signal, () => (clearTimeout(timer), reject(signal!.reason)));
+  });
 }
 
 /** Gives `work` one signal for both limits. */
@@ -43,5 +59,6 @@ export async function within<T>(
   const limit = new AbortController();
   const end = () => limit.abort(new DOMException(`${timeoutMs} ms have passed`, "TimeoutError"));
   const timer = timeoutMs > LONGEST_TIMER_MS ? undefined : setTimeout(end, timeoutMs);
-  return work(anyOf(limit.signal, signal)).finally(() => clearTimeout(timer));
+  const stop = onAbort(signal, () => limit.abort(signal!.reason));
+  return work(limit.signal).finally(() => (stop(), clearTimeout(timer)));
 }

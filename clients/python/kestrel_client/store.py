@@ -1,0 +1,70 @@
+"""Ties a store to its wallet and its chain.
+
+A store in the wrong place pays again, or calls another chain's payment paid. A chain is named by
+its genesis, as many have the same ID.
+"""
+
+import re
+from collections.abc import Callable
+from typing import Any, Protocol
+
+from kestrel_client.errors import CallersError
+
+# Makes a call of JSON-RPC, given its method and parameters.
+Ask = Callable[..., Any]
+
+
+class Store(Protocol):
+    """Durable records that never change. Every process that pays from a wallet must use the same.
+
+    It may also have `some(matches)`, which says whether any value matches. Without that, nothing
+    tells an empty store from one that was in use before `create_store` existed, so both are taken.
+    """
+
+    def get(self, key: str) -> str | None: ...
+
+    def add(self, key: str, value: str) -> str:
+        """Saves `value` unless the key has one, atomically. Gives the key's value once durable."""
+
+
+class WrongStore(CallersError):
+    """The store was not made for this wallet and this chain."""
+
+
+class Owner:
+    def __init__(self, store: Store, address: str) -> None:
+        self.store, self.address = store, address.lower()
+        self.key = f"wallet {self.address}"
+        self.genesis: str | None = None
+
+    def create(self, ask: Ask) -> None:
+        if self.store.get(self.key):
+            raise WrongStore(f"the store of {self.address} exists already")
+        self.store.add(self.key, self.genesis_hash(ask))
+        self.check(ask)
+
+    def check(self, ask: Ask) -> None:
+        """Raises unless the store is this wallet's, and names no other chain."""
+        some = getattr(self.store, "some", None)
+        if named := self.store.get(self.key):
+            if named != (genesis := self.genesis_hash(ask)):
+                raise WrongStore(
+                    f"the store is of the chain with genesis {named}, and not {genesis}"
+                )
+        elif some and not some(re.compile(f'"from": ?"{self.address}"').search):
+            raise WrongStore(
+                f"this is no store of {self.address}: check that its volume is mounted, or if "
+                "this wallet has never had one, call `create_store` once"
+            )
+
+    def check_paid(self, tx_hash: str, ask: Ask) -> None:
+        """A store that names no chain may have been used on another, so the chain must know it."""
+        if not self.store.get(self.key) and not ask("kestrel_getTransactionStatus", tx_hash):
+            raise WrongStore(
+                f"the store has {tx_hash} as paid, but this chain lacks it: either the store is "
+                "of another chain, or a restore has undone the payment"
+            )
+
+    def genesis_hash(self, ask: Ask) -> str:
+        self.genesis = self.genesis or str(ask("eth_getHeaderByNumber", "0x0")["hash"])
+        return self.genesis

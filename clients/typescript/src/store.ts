@@ -1,0 +1,77 @@
+// Ties a store to its wallet and its chain, since a store in the wrong place pays again, or calls
+// another chain's payment paid. A chain is named by its genesis, as many have the same ID.
+
+import type { Connection } from "./connection.ts";
+import { CallersError, type Hex } from "./errors.ts";
+
+/** Durable records that never change. Every process that pays from a wallet must use the same. */
+export interface Store {
+  get(key: string): Promise<string | undefined>;
+  /** Saves `value` unless the key has one, atomically. Gives the key's value once that is durable. */
+  add(key: string, value: string): Promise<string>;
+  /**
+   * Whether any value matches. Without this, nothing tells an empty store from one that was in use
+   * before `createStore` existed, and so both are taken.
+   */
+  some?(matches: (value: string) => boolean): Promise<boolean>;
+}
+
+export class WrongStore extends CallersError {
+  override name = "WrongStore";
+}
+
+export class Owner {
+  readonly #address: string;
+  readonly #key: string;
+  #genesis?: Hex;
+
+  constructor(
+    private readonly connection: Connection,
+    private readonly store: Store,
+    address: Hex,
+  ) {
+    this.#address = address.toLowerCase();
+    this.#key = `wallet ${this.#address}`;
+  }
+
+  async create(signal: AbortSignal) {
+    if (await this.store.get(this.#key)) {
+      throw new WrongStore(`the store of ${this.#address} exists already`);
+    }
+    await this.store.add(this.#key, await this.#genesisHash(signal));
+    await this.check(signal);
+  }
+
+  /** Throws unless the store is this wallet's, and names no other chain. */
+  async check(signal: AbortSignal) {
+    const named = await this.store.get(this.#key);
+    if (named) {
+      const genesis = await this.#genesisHash(signal);
+      if (named === genesis) return;
+      throw new WrongStore(`the store is of the chain with genesis ${named}, and not ${genesis}`);
+    }
+    const isOwn = (value: string) => new RegExp(`"from": ?"${this.#address}"`).test(value);
+    if (!this.store.some || (await this.store.some(isOwn))) return;
+    throw new WrongStore(
+      `this is no store of ${this.#address}: check that its volume is mounted, or if this wallet ` +
+        "has never had one, call `createStore` once",
+    );
+  }
+
+  /** A store that names no chain may have been used on another, so the chain must know its `paid`. */
+  async checkPaid(hash: Hex, signal: AbortSignal) {
+    if (await this.store.get(this.#key)) return;
+    const call = { method: "kestrel_getTransactionStatus", params: [hash] };
+    if (await this.connection.request(call, { signal })) return;
+    throw new WrongStore(
+      `the store has ${hash} as paid, but this chain lacks it: either the store is of another ` +
+        "chain, or a restore has undone the payment",
+    );
+  }
+
+  async #genesisHash(signal: AbortSignal) {
+    const call = { method: "eth_getHeaderByNumber", params: ["0x0"] };
+    this.#genesis ??= ((await this.connection.request(call, { signal })) as { hash: Hex }).hash;
+    return this.#genesis;
+  }
+}
