@@ -151,6 +151,9 @@ pub enum Fork {
     OneMissPerStall,
     /// A retired bank can rejoin to read its books, and does not count as frozen until then.
     RetiredBanksRejoin,
+    /// On a chain with deadlines, the nonces behind a refused one are refused until another transaction
+    /// takes it. Before, those that came after the next cut were queued.
+    RefusedNonceBlocks,
 }
 
 impl Fork {
@@ -213,6 +216,7 @@ impl Fork {
             Self::ExpiriesAreListed => 7,
             Self::OneMissPerStall => 7,
             Self::RetiredBanksRejoin => 7,
+            Self::RefusedNonceBlocks => 7,
         }
     }
 }

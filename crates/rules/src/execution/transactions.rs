@@ -340,8 +340,12 @@ impl<E: Executor> Execution<E> {
 
     /// Whether the sender was refused at `next_nonce`, and nothing has taken that nonce since.
     fn is_behind_refusal(&self, tx: &Tx, next_nonce: u64) -> bool {
+        // An expiry is executed long after its place in the log, so no cut shows that the wallet has heard.
+        let lasts = self.cutoff.is_some() && self.env.has(Fork::RefusedNonceBlocks);
+        let was_refused = self.cross_block.blocked.get(&tx.sender) == Some(&next_nonce)
+            || (lasts && self.cross_block.has_refused(tx.sender, next_nonce));
         // A transaction that waits for its turn, or for room in a block, has taken its nonce.
-        self.cross_block.blocked.get(&tx.sender) == Some(&next_nonce)
+        was_refused
             && !(self.env.has(Fork::WaitingRetryUnblocks)
                 && self.queued_at_next_nonce(tx.sender).is_some())
     }

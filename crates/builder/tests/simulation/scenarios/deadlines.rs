@@ -110,6 +110,32 @@ fn heavy_calls_that_run_a_block_late_expire_nothing_under_the_shortest_limit() {
     assert_eq!((payers.expired(&payers.sent), payers.misses()), (0, 0));
 }
 
+#[test]
+fn a_payment_that_is_some_cuts_behind_an_expired_one_falls_with_it() {
+    let mut payers = Payers::within(40_000);
+    let (world, wallet) = (&mut payers.world, Wallet::new(0));
+    let builders = ["builder-0", "builder-1"];
+    let [first, later, again, next] =
+        [(0, 1), (1, 2), (0, 3), (1, 4)].map(|(nonce, it)| wallet.pay(nonce, wallet.address, it));
+    builders.into_iter().for_each(|name| kill(world, name));
+    world.post(0, first.clone());
+    world.run_idle(38_000);
+    world.post(0, later.clone());
+    world.run_idle(3_000);
+    builders.into_iter().for_each(|name| restart(world, name));
+    world.run_idle(GAP_MS);
+    for tx in [&again, &next] {
+        world.post(0, tx.clone());
+        world.run_idle(GAP_MS);
+    }
+    world.drain();
+    let ends = [first, later, again, next].map(|tx| outcome(world, &tx));
+    assert_eq!(
+        ends,
+        [Err(Reason::Expired), Err(Reason::EarlierTransactionRefused), Ok(()), Ok(())]
+    );
+}
+
 /// The simulation itself checks that the survivors keep their order.
 #[test]
 fn a_freeze_expires_nothing_once_the_slack_is_one_and_a_half_proofs() {
