@@ -84,9 +84,14 @@ pub async fn start(node: &Node, options: Options) -> Result<Follower, StartError
     let offer = Offer { block: head.clone(), committed, note: note.clone() };
     let last = node.health.drain().hold_last("its last checkpoint");
     let checkpoints = Checkpoints::spawn(store, offer, block_interval, last);
+    let caught_up = watchdog.until_caught_up();
     let inputs = Inputs::spawn(node, &head, fate, (options.mode, to_check), watchdog);
     serve_once_committed(node, inputs.fate_of_start(), checkpoints.offered());
-    node.net.spawn(restored::get_past_a_gap(node.clone(), options.mode, checkpoints.offered()));
+    let rescue = restored::get_past_a_gap(node.clone(), options.mode, checkpoints.offered());
+    // A node that has caught up is past any gap, however long its role takes to offer a block.
+    node.net.spawn(async move {
+        tokio::select! { biased; () = caught_up => {}, () = rescue => {} }
+    });
     Ok(Follower { head, note, inputs, checkpoints })
 }
 

@@ -94,7 +94,7 @@ pub(super) struct FeedWitness {
 pub(super) struct Watchdog {
     pub witness: FeedWitness,
     targets: watch::Receiver<Targets>,
-    has_caught_up: bool,
+    has_caught_up: watch::Sender<bool>,
 }
 
 impl Watchdog {
@@ -111,7 +111,7 @@ impl Watchdog {
                 () = asker.keep_checking_log(&found) => {}
             }
         });
-        Self { witness, targets, has_caught_up: false }
+        Self { witness, targets, has_caught_up: watch::Sender::new(false) }
     }
 
     /// Waits for as long as Harrowgate does not answer, or its answer stops this node.
@@ -137,17 +137,26 @@ impl Watchdog {
     }
 
     pub fn has_caught_up(&mut self, chain: &Chain) -> bool {
-        if !self.has_caught_up
+        if !*self.has_caught_up.borrow()
             && let Targets { ledger: Some(ledger), log: Some(log_end), .. } = *self.targets.borrow()
         {
             // Execution may wait at a question for as long as no builder runs.
             let is_waiting = chain.log_end() >= log_end && !chain.is_busy();
-            self.has_caught_up = chain.head().header.number >= ledger.number
+            if chain.head().header.number >= ledger.number
                 && (chain.executed_to() >= log_end || is_waiting)
                 && !chain.is_behind_ledger()
-                && !chain.head().needs_upgrade();
+                && !chain.head().needs_upgrade()
+            {
+                self.has_caught_up.send_replace(true);
+            }
         }
-        self.has_caught_up
+        *self.has_caught_up.borrow()
+    }
+
+    /// Ends once [`Self::has_caught_up`] has said so, or never can.
+    pub fn until_caught_up(&self) -> impl Future<Output = ()> + use<> {
+        let mut has_caught_up = self.has_caught_up.subscribe();
+        async move { drop(has_caught_up.wait_for(|it| *it).await) }
     }
 }
 

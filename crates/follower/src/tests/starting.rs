@@ -1,9 +1,10 @@
 //! Where a follower starts: at genesis, at its own checkpoint, or at a peer's snapshot.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use kestrel_chain::{Block, Mode};
-use kestrel_protocol::{Position, genesis::BulkWallets};
+use kestrel_chain::{Block, Chain, Mode};
+use kestrel_node::set_aside::SetAside;
+use kestrel_protocol::{Position, genesis::BulkWallets, log::GetLogStart};
 
 use super::History;
 use super::cluster::{Cluster, OPTIONS, saved};
@@ -115,4 +116,29 @@ async fn a_start_from_a_block_in_flight_is_told_its_fate_and_is_no_evidence_agai
         crate::discard_provisional(&node).unwrap();
         assert_eq!(cluster.catch_up(&node, OPTIONS).await.0, 1);
     }
+}
+
+/// Whether a restored node that offers no block starts over, once a peer has a snapshot and the log's
+/// window has moved past the node's start.
+async fn starts_over(catches_up: bool) -> bool {
+    let cluster = Cluster::new(History::new(100)).await;
+    let (node, head) = (cluster.open("new").await, cluster.history().head().clone());
+    SetAside::checkpoints(&node.data_dir).next_copy().unwrap();
+    let mut follower = crate::start(&node, OPTIONS).await.unwrap();
+    let mut chain = Chain::new(follower.head.clone());
+    while catches_up && !follower.inputs.has_caught_up(&chain) {
+        follower.inputs.next(&chain).await.feed(&mut chain);
+        while chain.has_work() {
+            chain.advance().unwrap();
+        }
+    }
+    cluster.net.handle(|_, GetLogStart| async { Ok(Position(1)) });
+    let peer = cluster.open("old").await;
+    snapshot::serve(&peer.net, 0, Checkpoints::unsaved(head).offered());
+    tokio::time::timeout(Duration::from_secs(30), node.data.left()).await.is_ok()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_node_starts_over_from_a_snapshot_only_until_it_has_caught_up() {
+    assert_eq!(tokio::join!(starts_over(false), starts_over(true)), (true, false));
 }
