@@ -3,6 +3,7 @@
 //! log has got, the name goes on with that: `-GENERATION-RECOVERY-TIME`.
 //!
 //! Two leaders' pieces may overlap, and then agree, since all their entries were committed.
+//! `starts/LINEAGE/INDEX` says where a leader meant the lineage's first piece to start.
 
 use futures::{Stream, StreamExt, stream};
 use kestrel_archive::{Archive, Error, Stamp};
@@ -11,6 +12,7 @@ use kestrel_raft::admin::Entries;
 use kestrel_retention::{Lineage, Listed, seal, unseal};
 
 const FOLDER: &str = "entries";
+const STARTS: &str = "starts";
 /// About an hour's worth, so that finding the pieces after a snapshot lists few others.
 const ENTRIES_PER_FOLDER: u64 = 1 << 20;
 const PIECES_AHEAD: usize = 8;
@@ -129,6 +131,16 @@ impl Piece {
         let mut numbers = name.split('-').map(|number| number.parse().ok());
         let (after, last) = (numbers.next()??, numbers.next()??);
         Some(Self { name: format!("{folder}/{name}"), after, last, bytes, written_us })
+    }
+}
+
+/// The earliest start that a leader has noted for this lineage. If there is none, it notes `own`.
+pub(super) async fn agree_on_start(archive: &Archive, of: Lineage, own: u64) -> Result<u64, Error> {
+    let folder = format!("{STARTS}/{of}");
+    let listed = archive.list(&folder).await?;
+    match listed.iter().filter_map(|(index, _)| index.parse().ok()).min() {
+        Some(start) => Ok(start),
+        None => archive.store(&format!("{folder}/{own:020}"), seal(&own)).await.map(|()| own),
     }
 }
 

@@ -21,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{
     check::Checker,
     copies::keep_copies,
-    entries::{Piece, reach},
+    entries::{Piece, agree_on_start, reach},
     history::{History, announce, update_manifests},
     lineage_of,
     rounds::Rounds,
@@ -116,11 +116,13 @@ impl Stored {
         lineage: Lineage,
     ) -> anyhow::Result<Option<Self>> {
         let history = History::read(archive, lineage).await?;
+        let last_piece = history.as_ref().map(|it| it.last_index);
         let newest = history.and_then(|it| it.snapshots.into_iter().next());
         let applied = || replica.applied().borrow().index;
         let Some(Snapshot { bytes, label, .. }) = newest else {
-            announce(archive, lineage).await?;
-            return Ok(Some(Self::uncovered(lineage, applied())));
+            return Self::before_any_snapshot(archive, replica, lineage, last_piece)
+                .await
+                .map(Some);
         };
         let pieces = Piece::after(archive, lineage, label.index).await?;
         // The group has now applied all that it had committed when those were listed.
@@ -140,6 +142,25 @@ impl Stored {
         let entry_bytes = pieces.iter().map(|piece| piece.bytes.max(LEAST_PIECE_BYTES)).sum();
         let uncovered = Self::uncovered(lineage, last);
         Ok(Some(Self { snapshot_bytes: Some(bytes), entry_bytes, ..uncovered }))
+    }
+
+    /// An earlier leader's first snapshot or piece may be on its way, and no gap may follow it. So a
+    /// leader stores neither until its start has been noted while it led, and its successors go on from there.
+    async fn before_any_snapshot(
+        archive: &Archive,
+        replica: &Replica<Ledger>,
+        lineage: Lineage,
+        last_piece: Option<u64>,
+    ) -> anyhow::Result<Self> {
+        let applied = || replica.applied().borrow().index;
+        announce(archive, lineage).await?;
+        let last = match last_piece {
+            Some(last) => last,
+            None => agree_on_start(archive, lineage, applied()).await?,
+        };
+        replica.barrier().await?;
+        anyhow::ensure!(replica.status().borrow().leading, "another replica leads now");
+        Ok(Self::uncovered(lineage, last.min(applied())))
     }
 
     /// With new `runs` a snapshot is smaller, and needs only objects that the leader keeps checking.

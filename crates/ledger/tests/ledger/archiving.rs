@@ -359,3 +359,52 @@ async fn replacements_are_archived(are_by_certificate: bool) {
         }
     }
 }
+
+/// The numbers in the names of the ledger's objects of one kind, from the given place in each name on.
+fn numbers_of(
+    ledger: &std::path::Path,
+    kind: &str,
+    separator: char,
+    skipped: usize,
+) -> Vec<Vec<u64>> {
+    let numbers = |path: PathBuf| {
+        let parts = path.file_name().unwrap().to_str().unwrap().split(separator).skip(skipped);
+        Vec::from_iter(parts.map_while(|it| it.parse().ok()))
+    };
+    let mut found = Vec::from_iter(objects(ledger.join(kind)).into_iter().map(numbers));
+    found.retain(|numbers| numbers.len() >= 2);
+    found.sort();
+    found
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_gap_follows_a_first_snapshot_that_lands_after_an_election() {
+    let home = tempfile::tempdir().unwrap();
+    let folder = home.path().join("archive");
+    fs::create_dir(&folder).unwrap();
+    let retain = Retention(Duration::from_secs(3_600));
+    let settings = Settings::new(Location::Folder(folder.clone()), retain);
+    let group = Group::configured(|node| node.archive = Some(settings.clone())).await;
+    let chain = fs::read_dir(&folder).unwrap().next().unwrap().unwrap().path();
+    let ledger = chain.join("ledger");
+    let snapshots = || numbers_of(&ledger, "snapshots", '_', 1);
+    until(|| !snapshots().is_empty()).await;
+    let first = snapshots()[0][0];
+    group.live().await;
+
+    // The next leader finds nothing that this one has sent, but for the note of its start.
+    let partition = group.partition();
+    until(|| group.nodes.iter().all(|it| !it.health.is_in_service())).await;
+    sleep(Duration::from_secs(10)).await;
+    for kind in ["snapshots", "entries", "manifest"] {
+        fs::remove_dir_all(ledger.join(kind)).ok();
+    }
+    drop(partition);
+    until(|| !snapshots().is_empty()).await;
+
+    let pieces = numbers_of(&ledger, "entries", '-', 0);
+    let lead_on =
+        |reached: u64, it: &Vec<u64>| if it[0] <= reached { it[1].max(reached) } else { reached };
+    let reached = pieces.iter().fold(first, lead_on);
+    assert!(reached > first && pieces.iter().all(|it| it[1] <= reached), "{first}: {pieces:?}");
+}
