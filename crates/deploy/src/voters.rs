@@ -30,14 +30,18 @@ async fn are_all_empty(net: &Net) -> bool {
 }
 
 /// The voters of running groups that the folder's topology lacks. It may lack their leaders too, so
-/// every replica is asked.
+/// every replica is asked. A group that has such voters and is not running may only be in an election.
 async fn unlisted_voters(folder: &Folder) -> anyhow::Result<Vec<String>> {
     if folder.nodes()?.is_empty() || Record::read(&folder.path)? == Some(Record::New) {
         return Ok(Vec::new());
     }
     // This may be the run that replaces the operator's lost files.
     let Ok(net) = folder.operator_net() else { return Ok(Vec::new()) };
-    let groups = [Role::Ledger, Role::Log].map(|role| GroupSurvey::take(&net, role));
+    let survey = async |role| match GroupSurvey::take(&net, role).await {
+        group if group.is_running() || group.unlisted_voters().is_empty() => group,
+        _ => GroupSurvey::settled(&net, role).await,
+    };
+    let groups = [Role::Ledger, Role::Log].map(survey);
     let groups = futures::future::join_all(groups).await;
     let running = groups.iter().filter(|group| group.is_running());
     Ok(running.flat_map(GroupSurvey::unlisted_voters).map(str::to_owned).collect())

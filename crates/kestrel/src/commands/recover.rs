@@ -40,27 +40,56 @@ const EXPIRIES: &str = "On a chain with deadlines, no block opens after a forced
     `kestrel operator reopen` succeeds. It names whatever is missing.";
 const POLL: Duration = Duration::from_millis(200);
 
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Group {
+    Ledger,
+    Log,
+}
+
+impl From<Group> for Role {
+    fn from(group: Group) -> Self {
+        match group {
+            Group::Ledger => Self::Ledger,
+            Group::Log => Self::Log,
+        }
+    }
+}
+
 /// The flags that come with `--force`.
 #[derive(Clone)]
 pub struct Force {
+    /// None are named if only one group can be meant.
+    pub groups: Vec<Role>,
     pub replace: BTreeSet<u64>,
     pub lease: lease::Flags,
 }
 
-/// Shows what every reachable node knows, and with `force` lets each halted group go on.
+impl Force {
+    fn covers(&self, role: Role) -> bool {
+        self.groups.is_empty() || self.groups.contains(&role)
+    }
+}
+
+/// Shows what every reachable node knows, and with `force` lets the halted groups that it names go on.
 pub async fn running_replicas(cluster: Cluster, force: Option<Force>) -> anyhow::Result<()> {
     let (net, client) = (cluster.operator_net()?, Client::new(cluster)?);
-    let (ledger, log, statuses) = tokio::join!(
-        GroupSurvey::take(&net, Role::Ledger),
-        GroupSurvey::take(&net, Role::Log),
-        client.node_statuses(&client.cluster.nodes),
+    let (ledger, log) = tokio::join!(
+        GroupSurvey::settled(&net, Role::Ledger),
+        GroupSurvey::settled(&net, Role::Log)
     );
+    let statuses = client.node_statuses(&client.cluster.nodes).await;
     let statuses: Vec<_> = statuses.into_iter().flatten().collect();
     let mut halted = vec![(Role::Ledger, ledger), (Role::Log, log)];
     halted.retain(|(_, group)| !group.is_running());
     if halted.is_empty() {
         println!("Both groups are running, so there is nothing to recover.");
         return Ok(());
+    }
+    if let Some(force) = &force {
+        for (role, _) in halted.extract_if(.., |(role, _)| !force.covers(*role)) {
+            println!("The {role} group seems to have halted, but --force does not name it.");
+        }
+        ensure!(!halted.is_empty(), "the group that --force names is running. Nothing was changed");
     }
     print_heads(&statuses);
     for (role, group) in &halted {
@@ -90,12 +119,19 @@ pub async fn running_replicas(cluster: Cluster, force: Option<Force>) -> anyhow:
     }
     check_for_upsets(&halted)?;
     halted.iter().try_for_each(|(_, group)| check_for_obstacles(group, &statuses))?;
+    let names = Vec::from_iter(halted.iter().map(|(role, _)| role.to_string())).join(",");
     let Some(force) = force else {
         println!(
-            "\nNothing was changed. To accept the risk and go on, run this again with --force."
+            "\nNothing was changed. To accept the risk and go on, run this again with --force {names}"
         );
         return Ok(());
     };
+    // A long hiccup looks like a halt, and only the operator knows which halt it has accepted.
+    ensure!(
+        halted.len() == 1 || !force.groups.is_empty(),
+        "both groups seem to have halted. Nothing was changed. Name what to force: --force ledger, \
+         --force log or --force {names}"
+    );
     let folder = client.cluster.folder();
     let draft = async |role, group: &GroupSurvey| {
         let inquiry = Inquiry::through(&net, group.present().map(|(name, _)| name), BRIEFLY).await;
@@ -356,6 +392,10 @@ pub async fn stopped_replica(
         Role::Ledger => admin::survivor::<Ledger>(data_dir),
         _ => bail!("{name} is a {role} node; only the log and the ledger have replicas"),
     }?;
+    ensure!(
+        force.as_ref().is_none_or(|it| it.groups.iter().all(|named| named == role)),
+        "{name} is a {role} replica, and --force names another group"
+    );
     println!("{name} got to {}.", survivor.holding);
     let genesis = kestrel_net::files::read_genesis(&config.genesis)?.hash;
     let inquiry = Inquiry::briefly(config.archive.as_ref(), genesis).await;

@@ -106,9 +106,10 @@ enum Action {
     /// Without --force, it changes nothing: it shows what every reachable node knows, and what going
     /// on would risk. A majority of the group must be running, on empty data folders if need be.
     Recover {
-        /// Accept the risk, and give up for good whatever the running replicas do not hold
-        #[arg(long)]
-        force: bool,
+        /// Accept the risk, and give up for good whatever the running replicas of these groups do not
+        /// hold. With no group named, it refuses if both seem to have halted
+        #[arg(long, value_name = "GROUPS", num_args = 0..=1, value_delimiter = ',')]
+        force: Option<Vec<recover::Group>>,
         /// Instead start the group anew from this one stopped replica, with the members that the
         /// topology lists now
         #[arg(long, value_name = "FILE")]
@@ -145,9 +146,15 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             confirm_epoch(&cluster.read()?, lease, extension).await
         }
         Action::Recover { config, force, without_harrowgate, replace, lease, cluster } => {
-            ensure!(force || !lease.are_given(), "--old-hosts-off and --gone-store need --force");
-            let force =
-                force.then(|| recover::Force { replace: replace.into_iter().collect(), lease });
+            ensure!(
+                force.is_some() || !lease.are_given(),
+                "--old-hosts-off and --gone-store need --force"
+            );
+            let force = force.map(|groups| recover::Force {
+                groups: groups.into_iter().map(Role::from).collect(),
+                replace: replace.into_iter().collect(),
+                lease,
+            });
             match config {
                 Some(config) => {
                     let (config, cluster) = (Config::read(&config)?, cluster.read().ok());

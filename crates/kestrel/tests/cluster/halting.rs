@@ -1,9 +1,10 @@
-//! Groups that halt while the topology lists a replica that they cannot elect.
+//! Groups that halt while the topology lists a replica that they cannot elect, or while the other stalls.
 
 use std::{fs, time::Duration};
 
 use alloy_primitives::{Address, U256};
 use kestrel::{client::Client, wallet::DEV_KEYS};
+use kestrel_faults::Fault;
 use kestrel_net::Net;
 use kestrel_node::cluster::Cluster;
 use kestrel_protocol::Role;
@@ -16,6 +17,7 @@ use serde_json::json;
 use crate::{
     harness::{Devnet, Ran, client_of, coins, eventually, kestrel, pay, until_ready},
     hosts::{Hosts, REPLICAS, WORKERS},
+    limping::set_fault,
 };
 
 const PAYEE: Address = Address::repeat_byte(0xaa);
@@ -154,6 +156,37 @@ async fn recover_names_a_replica_of_another_identity_and_goes_on_once_that_is_em
     until_halted(&operator, Role::Ledger, 2).await;
     net.force(&["replica", "recover", "--force"]).await.succeeded();
     crate::restoring::reopen_without_consent(&net).await;
+    pay(&net.client, DEV_KEYS[1], PAYEE).await;
+    assert_eq!(paid(&net.client).await, coins(2));
+}
+
+#[tokio::test]
+async fn forcing_a_halted_log_leaves_alone_a_ledger_that_only_stalls() {
+    let mut net = Devnet::start(&["--faults", "--ledgers", "3", "--logs", "3"]).await;
+    pay(&net.client, DEV_KEYS[0], PAYEE).await;
+    let operator = net.client.cluster.operator_net().unwrap();
+    let ledgers = ["ledger-1", "ledger-2", "ledger-3"];
+    let survivor = net.leader(Role::Log).await;
+    let others = net.client.cluster.of_role(Role::Log).filter(|node| node.name != survivor);
+    let [wiped, dead] = Vec::from_iter(others.cloned()).try_into().ok().unwrap();
+    for name in [&dead.name, &wiped.name, &survivor] {
+        net.kill(name).await;
+    }
+    fs::remove_dir_all(&wiped.data_dir).unwrap();
+    [&wiped.name, &survivor].into_iter().for_each(|name| net.restart(name));
+    until_halted(&operator, Role::Log, 2).await;
+
+    for name in ledgers {
+        set_fault(&net, name, Some(Fault::cut(ledgers))).await;
+    }
+    until_halted(&operator, Role::Ledger, 3).await;
+    net.force(&["replica", "recover", "--force"]).await.failed_naming(&["both", "--force log"]);
+    for name in ledgers {
+        set_fault(&net, name, None).await;
+    }
+    let forced = net.force(&["replica", "recover", "--force", "log"]).await.succeeded();
+    assert!(forced.contains("The log group is running again"), "{forced}");
+    // A forced ledger would stay closed for review.
     pay(&net.client, DEV_KEYS[1], PAYEE).await;
     assert_eq!(paid(&net.client).await, coins(2));
 }

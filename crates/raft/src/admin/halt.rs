@@ -27,6 +27,9 @@ use crate::{
     wire::server::stopped,
 };
 
+/// How often [`GroupSurvey::settled`] looks at a group that is not running.
+const LOOKS: std::ops::RangeInclusive<usize> = 4..=8;
+const LOOK_PAUSE: Duration = Duration::from_secs(1);
 const LIMIT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -136,6 +139,25 @@ impl GroupSurvey {
             (name, answers.ok().map(join))
         };
         Self(join_all(net.topology().of_role(role).map(|node| ask(node.name.clone()))).await)
+    }
+
+    /// A survey to act on. At one look, an election or a stall of a second is like a halt, and a slow
+    /// replica like a lost one. So while the group is not running, this looks again until the same
+    /// replicas have answered twice. Looks are counted, so that a stall of this machine shortens nothing.
+    pub async fn settled(net: &Net, role: Role) -> Self {
+        let present = |it: &Self| Vec::from_iter(it.present().map(|(name, _)| name.to_owned()));
+        let mut group = Self::take(net, role).await;
+        for look in 2..=*LOOKS.end() {
+            if group.is_running() {
+                break;
+            }
+            tokio::time::sleep(LOOK_PAUSE).await;
+            let before = std::mem::replace(&mut group, Self::take(net, role).await);
+            if look >= *LOOKS.start() && present(&before) == present(&group) {
+                break;
+            }
+        }
+        group
     }
 
     pub fn present(&self) -> impl Iterator<Item = (&str, &Inspection)> {

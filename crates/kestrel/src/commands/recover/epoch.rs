@@ -72,7 +72,7 @@ impl Recovery {
     pub fn draft(
         inquiry: Inquiry,
         (role, survivor): (Role, Survivor),
-        Force { replace, lease: flags }: Force,
+        Force { replace, lease: flags, .. }: Force,
         folders: &[&Path],
     ) -> anyhow::Result<Self> {
         let parents = Reaches::from_iter(fork(role, survivor));
