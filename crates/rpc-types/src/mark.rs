@@ -39,6 +39,18 @@ pub struct Shown {
     mark: Mark,
     /// What it had been fed when it last had nothing left to do.
     finished: Inputs,
+    #[serde(default)]
+    expiries: Expiries,
+}
+
+/// Transactions expire by Harrowgate's heartbeats alone. Nodes hear those at different times, so one need
+/// only have passed the transactions that another has called expired, and not its last heartbeat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Expiries {
+    /// The deadlines' mark, as far as the node's answers show it.
+    passed_ms: u64,
+    /// All that the node has called expired was accepted before this.
+    called_ms: u64,
 }
 
 impl Inputs {
@@ -63,15 +75,17 @@ impl Mark {
 }
 
 impl Shown {
-    pub fn has_reached(&self, Self { mark: other, .. }: &Self) -> bool {
-        let Self { mark, finished } = self;
+    pub fn has_reached(&self, Self { mark: other, expiries: theirs, .. }: &Self) -> bool {
+        let Self { mark, finished, expiries } = self;
         let has_passed = mark.inputs.log_end >= other.inputs.log_end
             && mark.inputs.holds.0 >= other.inputs.holds.0
             && (!other.has_lost_blocks || mark.inputs.holds >= other.inputs.holds)
             && mark.tip >= other.tip
             && mark.executed >= other.executed;
         // After a lost block, execution may stay short of where it once was.
-        mark.head >= other.head && (has_passed || finished.include(&other.inputs))
+        mark.head >= other.head
+            && expiries.passed_ms >= theirs.called_ms
+            && (has_passed || finished.include(&other.inputs))
     }
 }
 
@@ -90,10 +104,18 @@ impl Marks {
         *at_most = Mark { executed: mark.executed.max(at_most.executed), ..mark };
     }
 
-    /// Called once they can see all of them.
-    pub fn end_turn(&self, mark: Mark, is_at_rest: bool) {
+    /// Called before clients can see that a transaction which was accepted at this time has expired.
+    pub fn call_expired(&self, accepted_ms: u64) {
+        let Expiries { passed_ms, called_ms } = &mut self.at_most.lock().expiries;
+        *called_ms = (accepted_ms + 1).max(*called_ms);
+        *passed_ms = (*called_ms).max(*passed_ms);
+    }
+
+    /// Called once they can see all of a turn's changes, and what has expired before `passed_ms`.
+    pub fn end_turn(&self, mark: Mark, passed_ms: u64, is_at_rest: bool) {
         let finished = if is_at_rest { mark.inputs } else { self.at_least.borrow().finished };
-        let shown = Shown { mark, finished };
+        let expiries = Expiries { passed_ms, ..self.at_most().expiries };
+        let shown = Shown { mark, finished, expiries };
         if is_at_rest {
             *self.at_most.lock() = shown;
         }
@@ -124,10 +146,13 @@ pub struct Floor(Vec<Shown>);
 
 impl Floor {
     pub fn raise(&mut self, shown: Shown) {
+        // A mark may stand for one that has called more expired.
+        let called_ms = self.0.iter().chain([&shown]).map(|it| it.expiries.called_ms).max();
         if !self.0.iter().any(|known| known.has_reached(&shown)) {
             self.0.retain(|known| !shown.has_reached(known));
             self.0.push(shown);
         }
+        self.0.iter_mut().for_each(|it| it.expiries.called_ms = called_ms.unwrap_or(0));
     }
 
     pub fn is_reached_by(&self, shown: &Shown) -> bool {
@@ -148,7 +173,7 @@ mod tests {
         let marks = Marks::default();
         for &(mark, is_at_rest) in turns {
             marks.begin_turn(mark);
-            marks.end_turn(mark, is_at_rest);
+            marks.end_turn(mark, 0, is_at_rest);
         }
         marks
     }
@@ -191,6 +216,20 @@ mod tests {
         let floor = floor_of(&[&after(&[(taken_back, true)])]);
         assert!(!floor.is_reached_by(&after(&[(mark(200, (0, 9), 200), true)]).at_least()));
         assert!(floor.is_reached_by(&after(&[(mark(200, (1, 9), 200), false)]).at_least()));
+    }
+
+    #[test]
+    fn a_node_must_have_passed_what_another_called_expired_but_not_its_last_heartbeat() {
+        let hearing = |passed_ms, expired: Option<u64>| {
+            let marks = Marks::default();
+            expired.into_iter().for_each(|accepted_ms| marks.call_expired(accepted_ms));
+            marks.end_turn(mark(9, (0, 0), 0), passed_ms, true);
+            marks
+        };
+        // The first has started again since, and has no word of that transaction.
+        let floor = floor_of(&[&hearing(900, None), &hearing(800, Some(500)), &hearing(990, None)]);
+        let reached = [500, 501].map(|ms| floor.is_reached_by(&hearing(ms, None).at_least()));
+        assert_eq!(reached, [false, true]);
     }
 
     #[test]

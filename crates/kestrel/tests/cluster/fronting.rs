@@ -1,10 +1,17 @@
 //! Front nodes are run as any other role is.
 
-use kestrel_protocol::Role;
+use std::time::Duration;
+
+use alloy_primitives::Address;
+use kestrel::wallet::DEV_KEYS;
+use kestrel_faults::Fault;
+use kestrel_protocol::{Role, ledger::GetHead};
 use nix::sys::signal::Signal;
+use serde_json::{Value, json};
 
 use crate::{
-    harness::{Devnet, eventually, is_running},
+    harness::{Devnet, coins, eventually, is_running},
+    limping::set_fault,
     load::Load,
     restoring::{assert_generation, restore},
 };
@@ -54,4 +61,37 @@ async fn the_status_fails_while_no_front_serves_wallets() {
     net.restart("front-1");
     eventually("a good status", async || net.run(&["status"]).await.code.filter(|it| *it == 0))
         .await;
+}
+
+#[tokio::test]
+async fn a_front_does_not_take_back_expired_at_a_node_that_missed_the_heartbeat() {
+    let mut net = Devnet::start(&["--faults", "--fronts", "1", "--settle-within", "8s"]).await;
+    let (client, payee) = (net.client.clone(), Address::repeat_byte(9));
+    for node in client.cluster.of_role(Role::Builder) {
+        net.kill(&node.name).await;
+    }
+    // The blocks in flight are lost first, so that no later loss shows how far a node has heard.
+    let ledger = client.cluster.operator_net().unwrap().group(Role::Ledger);
+    let head = async || ledger.call(&GetHead, Duration::from_secs(5)).await.ok();
+    let killed_ms = eventually("Harrowgate's time", head).await.time_ms;
+    let is_past = async || head().await?.deadlines?.mark_ms.filter(|ms| *ms > killed_ms);
+    eventually("the mark to pass those blocks", is_past).await;
+    let hash = client.send(DEV_KEYS[0], payee, coins(1), Default::default()).await.unwrap();
+    let ledgers = client.cluster.of_role(Role::Ledger).map(|it| it.name.as_str());
+    set_fault(&net, "rpc-2", Some(Fault::cut(ledgers))).await;
+    client.wait_for(hash, |seen| seen.status == "expired").await;
+
+    net.kill("rpc-1").await;
+    let ask = async || -> Option<Value> {
+        let (front, method) = (&client.cluster.rpc[0], "kestrel_getTransactionStatus");
+        let status: Value = client.json_rpc.ask(front, method, json!([hash])).await.ok()?.ok()?;
+        assert_eq!(status["status"], "expired");
+        Some(status)
+    };
+    for _ in 0..10 {
+        ask().await;
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+    set_fault(&net, "rpc-2", None).await;
+    eventually("the status", ask).await;
 }

@@ -48,7 +48,7 @@ impl Publisher {
             }
             sync.progress.set_applied(turn.applied);
             sync.progress.set_executed(turn.executed_to);
-            sync.marks.end_turn(turn.mark, turn.is_at_rest);
+            sync.marks.end_turn(turn.mark, tracker.deadlines_mark_ms(), turn.is_at_rest);
             pending.count_published_turn();
 
             let now = Instant::now();

@@ -123,6 +123,11 @@ impl Tracker {
         Ok(finalized)
     }
 
+    /// What was accepted before this shows as expired, unless it has ended.
+    pub fn deadlines_mark_ms(&self) -> u64 {
+        self.view.deadlines.and_then(|(deadlines, _)| deadlines.mark_ms).unwrap_or(0)
+    }
+
     /// Moves the mark, and records and announces what it has passed. Timestamps rise with positions.
     fn expire(&mut self, turn: &Turn) -> Result<(), Stopped> {
         // While the log is being recovered, Harrowgate gathers those records, and must miss none.
@@ -157,6 +162,7 @@ impl Tracker {
         }
         // That forgets the copies of transactions that have run, which a restore must not refuse.
         self.txs.vet(expired.iter());
+        let newest_ms = expired.last().map(|tx| tx.timestamp_ms);
         let novel = expired.into_iter().filter_map(|tx| Some((self.txs.open.novelty(&tx)?, tx)));
         let (head, novel) = (&self.view.head().block.header, Vec::from_iter(novel));
         let (history, head) = (heartbeat.recovery(), (head.number, head.timestamp));
@@ -165,6 +171,7 @@ impl Tracker {
             (self.view.deadlines, self.view.expired_to) = (last, last_to);
             return Ok(());
         }
+        newest_ms.into_iter().for_each(|ms| self.sync.marks.call_expired(ms));
         self.publish_view();
         let pushed = novel.into_iter().filter(|(it, _)| it.may_be_pushed()).map(|(_, tx)| tx);
         let wanted = self.watchers.wanted(Stage::Expired, pushed);
