@@ -419,6 +419,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [Frozen hosts woke as a second chain](bugs/old-hosts-woke-as-a-second-chain.md) (overturned by: [the lease](a-lease-from-the-archive.md), which replaces this guard)
 - [Old refusals took the room of later reviews](bugs/old-refusals-filled-later-reviews.md)
 - [One lost object of old IDs stopped a restored ledger](bugs/parity-for-old-ids.md)
+- [`replica recover --force` forced a healthy group](bugs/recover-forced-a-healthy-group.md)
 - [`recover --force` forecast from one replica's log, and elected an older one](bugs/recover-forecast-from-a-log-that-could-not-win.md)
 - [`replica recover` and the manual misled the operator in four cases](bugs/recover-misled-the-operator.md)
 - [A recovery's number came from the operator's clock](bugs/recovery-numbers-came-from-the-operators-clock.md)
@@ -491,6 +492,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A large command deposed the leader, and a large block was replicated many times](bugs/a-large-command-deposed-the-leader.md)
 - [A leader that names itself](bugs/a-leader-that-names-itself.md)
 - [A log leader that only the rpc nodes could not reach stopped every send](bugs/a-log-leader-out-of-reach.md)
+- [A ready rpc node started over after a restore](bugs/a-ready-node-started-over-after-a-restore.md)
 - [One relay could stop the chain with truly signed batches](bugs/a-relay-could-stop-the-chain.md)
 - [A replica could not catch up from afar, on a narrow link, or from slow disks](bugs/a-replica-that-could-not-catch-up.md)
 - [No connection was ever made over a round trip of a second](bugs/a-round-trip-longer-than-a-dial.md)
@@ -530,6 +532,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A slow archive stopped new followers and large uploads](bugs/a-slow-archive.md)
 - [A snapshot of over 84 GB could not be stored](bugs/a-snapshot-past-the-last-part.md)
 - [A test of an old archive took "busy" for a failure](bugs/a-test-took-busy-for-a-failure.md)
+- [An election left a hole after a history's first snapshot](bugs/an-election-left-a-hole-after-the-first-snapshot.md)
 - [An older variable overrode the archive's endpoint](bugs/an-older-variable-overrode-the-endpoint.md)
 - [Bursts of reads of old history failed](bugs/bursts-of-old-reads.md)
 - [Claims trusted the bucket's conditional put](bugs/claims-trusted-the-conditional-put.md)
@@ -554,6 +557,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A rebuilt block that filled sooner refused good payments](bugs/a-full-rebuilt-block-made-a-gap.md)
 - [A hostile builder cancelled every proof](bugs/a-hostile-builder-cancelled-every-proof.md)
 - [Payments whose gap was filled late were refused as heavy](bugs/a-late-gap-left-no-time-for-a-turn.md)
+- [A payment outlived the expired one before it](bugs/a-payment-outlived-the-expired-one-before-it.md)
 - [A plain payment was refused as heavy](bugs/a-payment-was-refused-as-heavy.md)
 - [A rebuilt block reordered senders](bugs/a-rebuilt-block-reordered-senders.md)
 - [Sends behind a refused leg were told that a nonce had not arrived](bugs/a-refusal-was-called-a-gap.md)
@@ -576,6 +580,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 
 ### Wallets
 
+- [A bank that was its own wallet could not rejoin](bugs/a-bank-that-was-its-own-wallet-could-not-rejoin.md)
 - [A batch rejected a wallet that it had just funded](bugs/a-batch-rejected-a-wallet-that-it-had-funded.md) (overturned by: [a-batch-is-judged-in-order](a-batch-is-judged-in-order.md))
 - [A batch went on past a send that it had left in doubt](bugs/a-batch-went-on-past-a-send-in-doubt.md) (overturned by: [a-batch-is-judged-in-order](a-batch-is-judged-in-order.md))
 - [A blocked sender's refusal could not be traced or simulated](bugs/a-blocked-sender-in-traces-and-simulations.md)
@@ -590,10 +595,12 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [viem's watcher lost events behind a balancer](bugs/a-filter-behind-a-balancer.md)
 - [A front that lost its rpc nodes doubted a whole held request](bugs/a-front-doubted-a-whole-held-request.md)
 - [A front took back a status](bugs/a-front-took-back-a-status.md)
+- [A front took back `expired`](bugs/a-front-took-back-expired.md)
 - [A full log left gaps in a batch](bugs/a-full-log-left-gaps-in-a-batch.md) (overturned by: [a-batch-is-judged-in-order](a-batch-is-judged-in-order.md))
 - [A wallet that had just been funded was told that it had no funds](bugs/a-funded-wallet-had-insufficient-funds.md)
 - [A client that read no replies kept the door full](bugs/a-hoarder-held-the-door.md)
 - [A lag took back the result of a transaction that had waited](bugs/a-lag-took-back-a-result.md)
+- [A bank whose right had lapsed was told that final payments do not exist](bugs/a-lapsed-right-was-told-null.md)
 - [A later send of a batch changed why an earlier one was rejected](bugs/a-later-send-changed-an-earlier-rejection.md)
 - [An outage of the log ended a new subscription](bugs/a-log-outage-ended-a-subscription.md)
 - [A long batch reordered its senders](bugs/a-long-batch-reordered-senders.md)

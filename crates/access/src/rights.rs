@@ -68,6 +68,13 @@ impl Rights<'_> {
         })
     }
 
+    /// Whether it is an auditor or a bank that has seen nobody else's business since a recovery.
+    pub(crate) fn awaits_renewal(&self, account: Address) -> bool {
+        let audit = self.grant(Right::of(Kind::Auditor, account).key());
+        (audit.is_held && self.has_lapsed(Kind::Auditor, audit))
+            || self.bank_state(account).is_some_and(|it| it != BankState::Active)
+    }
+
     /// The bank that has registered a wallet, unless the officers have removed that.
     pub fn bank_of(&self, wallet: Address) -> Option<(Address, BankState)> {
         self.bank_in(self.wallet(wallet))

@@ -31,6 +31,8 @@ const NEW_CODE: &str =
 const UNLISTED: &str =
     "the officers have not listed this function, and a payment's data must be text";
 const UNSEEN_ARGUMENT: &str = "this function must name an address that its caller sees";
+const LAPSED: &str = "this token's right has lapsed in a restore, so it cannot be told whether there \
+                      is such a transaction; ask again once the officers have renewed it, and a bank has rejoined";
 const NO_ROLE: &str = "only an officer or a bank may call the contract of rights, and after a restore \
                        the officers must grant a bank its right again";
 
@@ -79,7 +81,7 @@ impl<'a> Sight<'a> {
             Query::Call(call) if self.sees(call.from) => self.may_run(call),
             Query::Call(_) => Err(UNSEEN_ADDRESS),
             Query::Sender(Some(sender)) if self.sees(*sender) => Ok(()),
-            Query::Sender(_) => return Ruling::Unknown,
+            Query::Sender(_) => return self.rule_on_unseen(),
             Query::Logs(topics) => {
                 let names_own = |list: &Vec<B256>| {
                     !list.is_empty() && list.iter().all(|word| self.sees_word(word.as_slice()))
@@ -94,13 +96,24 @@ impl<'a> Sight<'a> {
         ruled.err().filter(|_| !self.is_auditor()).map_or(Ruling::Allowed, Ruling::Forbidden)
     }
 
+    /// For a transaction that it does not see, or that does not exist. After a restore a `null` means "send
+    /// it again", so a viewer that would see more with its right renewed gets none.
+    pub fn rule_on_unseen(&self) -> Ruling {
+        let awaits_renewal = self.viewer.is_some_and(|it| self.rights.awaits_renewal(it));
+        match awaits_renewal && !self.is_auditor() {
+            true => Ruling::Forbidden(LAPSED),
+            false => Ruling::Unknown,
+        }
+    }
+
     /// Whether the chain takes a transaction. That depends on its sender, who gets its receipt, and not
     /// on who hands it in.
     pub fn may_send(rights: Rights<'a>, call: &Call) -> Result<(), Rejection> {
         use RejectionReason::{NotAllowed, NotRegistered, WalletSuspended};
         let sender = Self::new(rights, Some(call.from));
-        // No bank and no lapse may keep the officers from the contract.
-        if call.to != Some(contract::ADDRESS) || !sender.holds(Kind::Officer) {
+        // No bank and no lapse may keep the officers from the contract, or a bank from rejoining.
+        let has_seat = || sender.holds(Kind::Officer) || sender.holds(Kind::Bank);
+        if call.to != Some(contract::ADDRESS) || !has_seat() {
             let wallet = rights.wallet(call.from);
             let has_role = || [Kind::Bank, Kind::Auditor, Kind::Officer].map(|it| sender.holds(it));
             match rights.bank_in(wallet) {

@@ -255,6 +255,9 @@ async fn if_own_withdrawal(api: &Api, result: Encoded) -> Answer<Encoded> {
     match serde_json::from_str(result.get()) {
         Ok(Found { transaction_hash }) if api.sees_sender_of(transaction_hash).await? => Ok(result),
         _ if api.request.is_stale() => Err(story::unchecked().into()),
+        _ if let Ruling::Forbidden(why) = api.with_sight(|it| it.rule_on_unseen()) => {
+            Err(Error::Forbidden(why).into())
+        }
         _ => unknown(api, None).await,
     }
 }

@@ -275,6 +275,51 @@ async fn after_a_recovery_no_grant_holds_until_it_is_made_again_and_its_bank_has
     assert!(chain.act(Bank, Other.consents(Bank, 0, 1)).await);
 }
 
+/// A chain that has been restored to a block in which [`Bank`] registers this wallet, with that block's transaction.
+async fn restored_with(wallet: Party) -> (Chain, SignedTx) {
+    let Chain { world, genesis, rpc } = Chain::start().await;
+    rpc.stop().await;
+    world.undo_all_after(genesis.clone());
+    let chain = Chain { rpc: world.launch("rpc-2").await.ready().await, world, genesis };
+    let registration = Bank.calls(0, contract::ADDRESS, wallet.consents(Bank, 0, 0).abi_encode());
+    let payment = Me.wallet().pay(0, Other.address(), 1);
+    chain.commit([registration, payment.clone()]).await;
+    (chain, payment)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_right_that_awaits_renewal_gets_no_null_for_a_payment_that_it_would_see() {
+    let (chain, payment) = restored_with(Me).await;
+    let told = async |viewer: Party, method: &str, key| {
+        let reply = viewer.at(&chain.rpc).call(method, json!([key])).await;
+        reply.map(|it| it["status"].clone()).map_err(|error| reason(Err(error)))
+    };
+    let (status, none) = ("kestrel_getTransactionStatus", Default::default());
+    for viewer in [Bank, Auditor] {
+        for (method, key) in
+            [(status, payment.hash), (status, none), ("kestrel_getWithdrawalStatus", none)]
+        {
+            assert_eq!(told(viewer, method, key).await, Err("forbidden".into()), "{viewer:?}");
+        }
+    }
+    assert_eq!(told(Other, status, payment.hash).await, Ok(Value::Null));
+
+    chain.grant(&[Right::of(Kind::Bank, Bank.address())], 1).await;
+    assert_eq!(told(Bank, status, payment.hash).await, Err("forbidden".into()));
+    assert!(chain.act(Bank, rejoinCall { recovery: 1 }).await);
+    assert_eq!(told(Bank, status, payment.hash).await, Ok(json!("finalized")));
+    assert_eq!(told(Bank, status, none).await, Ok(Value::Null));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bank_that_is_its_own_wallet_can_send_its_rejoining_and_nothing_else() {
+    let (chain, _) = restored_with(Bank).await;
+    chain.grant(&[Right::of(Kind::Bank, Bank.address())], 1).await;
+    assert_eq!(chain.pay(Bank).await, "wallet_suspended");
+    let rejoining = Bank.calls(1, contract::ADDRESS, rejoinCall { recovery: 1 }.abi_encode());
+    assert_eq!(Bank.at(&chain.rpc).send(&rejoining).await, Ok(json!(rejoining.hash)));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_banks_feed_has_the_transfers_of_the_wallets_that_it_has_now() {
     let chain = Chain::start().await;
