@@ -7,7 +7,7 @@ use kestrel_protocol::{
     Role,
     ledger::{GetConfirmers, GetHead},
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Map, Value};
 
 use crate::{Alarm, Slowness, Status};
@@ -87,9 +87,23 @@ impl NodeReport {
 
 /// The status at the base URL `ops`. `None` if nothing answers there, or another node does.
 pub async fn ask(http: &reqwest::Client, name: &str, ops: &str) -> Option<Status> {
-    let request = http.get(format!("{ops}/status")).timeout(TIMEOUT);
-    let status: Status = request.send().await.ok()?.json().await.ok()?;
+    let status: Status = get(http, &format!("{ops}/status")).await?;
     (status.name == name).then_some(status)
+}
+
+/// `None` after [`TIMEOUT`]. Ticks are counted, so that a stall of this process is not taken for
+/// the silence of every node.
+async fn get<T: DeserializeOwned>(http: &reqwest::Client, url: &str) -> Option<T> {
+    const TICKS: u32 = 20;
+    let silence = async {
+        for _ in 0..TICKS {
+            tokio::time::sleep(TIMEOUT / TICKS).await;
+        }
+    };
+    tokio::select! {
+        reply = async { http.get(url).send().await.ok()?.json().await.ok() } => reply,
+        () = silence => None,
+    }
 }
 
 /// The participants that must confirm now, if Harrowgate can say.
@@ -403,5 +417,24 @@ mod tests {
         assert!(missing_with(&["builder-1"]).is_empty());
         let expected = "the operator to lift the bar on builder-1 or builder-2";
         assert_eq!(missing_with(&["builder-1", "builder-2"]), [expected]);
+    }
+
+    #[tokio::test]
+    async fn a_stall_of_the_asker_is_not_a_silent_node() {
+        // It shares the asker's only thread, so both stand still, as on a machine that stalls.
+        let stall = async || {
+            std::thread::sleep(2 * TIMEOUT);
+            tokio::time::sleep(TIMEOUT / 10).await;
+            "true"
+        };
+        let router = axum::Router::new()
+            .route("/stalled", axum::routing::get(stall))
+            .route("/silent", axum::routing::get(std::future::pending::<()>));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let base = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, router).into_future());
+        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        assert_eq!(get(&http, &format!("{base}/stalled")).await, Some(true));
+        assert_eq!(get::<bool>(&http, &format!("{base}/silent")).await, None);
     }
 }
