@@ -22,13 +22,15 @@ import {
   toHex,
 } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
-import { devKey, post, startDevnet } from "../devnet.ts";
+import { devKey, eventually, post, startDevnet } from "../devnet.ts";
 import { PAYEE } from "./fixtures.ts";
 
 /** The bench pays from the first so many wallets, and viem from those after them. */
 const BENCH_WALLETS = 20_000;
 /** A wallet polls for the head this long after its last poll, whatever else it is waiting for. */
 const POLL_MS = 4_000;
+/** A wallet gives a call 10 s, some of which pass before the proxy sees it. */
+const LEAST_TIMEOUT_MS = 9_000;
 
 interface Call {
   id: number;
@@ -76,10 +78,14 @@ function covered(spans: Span[], [from, to]: Span) {
   return sum;
 }
 
+/** A stall can have kept a call waiting before the proxy saw it. */
+const sentAt = (seenAt: number) => seenAt - covered(stalls, [seenAt - POLL_MS, seenAt]);
+
 /** Notes a poll. A scene expects the wallet to have dealt with one head before it asks for the next.
  * It may not have, if the node or the machine has taken most of the time between them. */
-function isPollEarly(take: Take) {
-  const [last, now] = [take.polledAt, (take.polledAt = tick())];
+function isPollEarly(take: Take, now: number) {
+  const last = take.polledAt;
+  take.polledAt = now;
   // One that does not even keep the interval always counts.
   if (last === undefined || now - last < POLL_MS - 20) return false;
   // So does that of a wallet which has made no other call since, and awaited none.
@@ -173,7 +179,10 @@ const PREPARING: Record<string, Scene> = {
     script: { eth_fillTransaction: [status(429, { "retry-after": "3" })] },
     leastMs: 3_000,
   },
-  "the fill gets no answer": { script: { eth_fillTransaction: [silent] }, leastMs: 9_000 },
+  "the fill gets no answer": {
+    script: { eth_fillTransaction: [silent] },
+    leastMs: LEAST_TIMEOUT_MS,
+  },
   "every connection is closed": {
     script: Object.fromEntries(
       [
@@ -248,6 +257,32 @@ const SYNCHRONOUS: Record<string, Scene> = {
   "the send's time is up": { script: searching({ eth_sendRawTransactionSync: [notFinal] }) },
 };
 
+interface Answer {
+  result?: { overloaded?: boolean } | null;
+  error?: { code: number; message: string };
+}
+
+/** A starved node may say to ask again, or give up holding a receipt. No scene has such a line. */
+function isPassing({ method }: Call, { result, error }: Answer) {
+  if (error) return error.code === -32002 || /^(busy|in doubt)/.test(error.message);
+  return method === "eth_getTransactionReceipt" ? result === null : result?.overloaded === true;
+}
+
+/** The node's first definite answer, as if it had been the first. It stops if the wallet hangs up. */
+async function askNode(url: string, call: Call, out: ServerResponse) {
+  let answer: Answer = await post(url, call);
+  while (isPassing(call, answer) && !out.closed) {
+    await sleep(50);
+    answer = await post(url, call);
+    if (!answer.error?.message.startsWith("already known")) continue;
+    // It was this proxy's own copy that the node took.
+    const hash = keccak256(call.params![0] as Hex);
+    if (call.method === "eth_sendRawTransaction") return { result: hash };
+    return askNode(url, { ...call, method: "eth_getTransactionReceipt", params: [hash] }, out);
+  }
+  return answer;
+}
+
 /** Follows the scripts of `scenes`. viem names its scene in the path. Each of the bench's wallets
  * comes from an address of its own, and gets the next scene. All else goes to `others`. */
 async function startProxy(
@@ -273,19 +308,26 @@ async function startProxy(
     if (part.takes === ofBench && call.method === "eth_fillTransaction") {
       senders[part.index] = (call.params as { from: string }[])[0].from.toLowerCase();
     }
+    const seenAt = tick();
     const turn = take.calls.filter((it) => it.split(" ")[0] === call.method).length;
     const shown = call.method === "eth_getBlockByNumber" ? call.params! : [];
+    const entry = [call.method, ...shown].join(" ");
     // An early poll gets the last answer again, which starts nothing, and is left out of the take.
-    const isEarly = call.method === "eth_blockNumber" && isPollEarly(take);
+    const isEarly = call.method === "eth_blockNumber" && isPollEarly(take, seenAt);
     if (!isEarly) {
-      take.calls.push([call.method, ...shown].join(" "));
-      take.times.push(call.method === "eth_blockNumber" ? take.polledAt! : performance.now());
+      take.calls.push(entry);
+      take.times.push(seenAt);
     }
     const line = scenes[part.index].script[call.method]?.[turn - Number(isEarly)] ?? relayed;
     await line(out, call, () => {
       const span: Span = [performance.now(), Infinity];
       take.relays.push(span);
-      return post(`${node}/wallet`, body).finally(() => (span[1] = performance.now()));
+      // A wallet that has waited out a slow node calls again, and that call takes this one's place.
+      out.once("close", () => {
+        const hasTimedOut = !out.writableEnded && tick() - sentAt(seenAt) >= LEAST_TIMEOUT_MS;
+        if (hasTimedOut && !isEarly) take.calls.splice(take.calls.lastIndexOf(entry), 1);
+      });
+      return askNode(`${node}/wallet`, call, out).finally(() => (span[1] = performance.now()));
     });
   });
   proxy.on("upgrade", (incoming: IncomingMessage, socket) => {
@@ -400,9 +442,11 @@ async function compare(t: TestContext, net: Net, program: Program, named: Record
       });
       assert.deepEqual(summary(ofBench[index]), summary(ofViem[index]));
       for (const { times } of [ofViem[index], ofBench[index]]) {
-        // A timer may fire a moment early, and a stall can have kept the first call waiting.
-        const began = times[0] - covered(stalls, [times[0] - POLL_MS, times[0]]);
-        assert.ok(times.at(-1)! - began >= leastMs - 20, `it paused less than ${leastMs} ms`);
+        // A timer may fire a moment early.
+        assert.ok(
+          times.at(-1)! - sentAt(times[0]) >= leastMs - 20,
+          `it paused less than ${leastMs} ms`,
+        );
       }
     });
   }
@@ -427,16 +471,26 @@ describe("the bench makes the same calls as", { concurrency: true }, () => {
 test("the generator's own wallets resend shed bytes only if asked to", async (t) => {
   const net = ofBatches;
   for (const resends of [true, false]) {
-    // The wallet's first send is shed, and its two later nonces are let in. A resend is shed once more
-    // after that, so that they have surely waited.
-    const nonce = resends ? 0 : 4;
-    let [first, later, shedLater] = ["", 0, 0];
+    // The wallet's first send is shed, and its two later nonces are let in. Nothing fills the gap
+    // until the bench has surely counted them as waiting.
+    const [nonce, later] = [resends ? 0 : 4, new Set<Hex>()];
+    let [first, acceptedAt] = ["", Infinity];
+    const haveWaited = (now = tick()) =>
+      now - acceptedAt - covered(stalls, [acceptedAt, now]) > 750;
     const answer = async (call: Call) => {
       const [raw] = call.params as Hex[];
-      first ||= (parseTransaction(raw).nonce ?? 0) === nonce ? raw : "";
-      if (raw !== first) return post(net.url, call).finally(() => later++);
-      if (resends && later >= 2 && shedLater++ > 0) return post(net.url, call);
-      return { id: call.id, error: { code: -32010, message: "in doubt: overloaded" } };
+      if ((parseTransaction(raw).nonce ?? 0) !== nonce) {
+        const answered: Answer = await post(net.url, call);
+        const isAccepted = answered.result ?? answered.error?.message.startsWith("already known");
+        if (isAccepted && later.add(raw).size === 2) acceptedAt = Math.min(acceptedAt, tick());
+        return answered;
+      }
+      first ||= raw;
+      if (raw === first && !(resends && haveWaited())) {
+        return { id: call.id, error: { code: -32010, message: "in doubt: overloaded" } };
+      }
+      await eventually("the later nonces wait", haveWaited);
+      return post(net.url, call);
     };
     const { url } = await startProxy(t, net.url, [], async (body) =>
       body.includes("eth_send") ? Promise.all(JSON.parse(body).map(answer)) : post(net.url, body),
