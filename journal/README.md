@@ -805,6 +805,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A long doubt excused any `nonce_gap`](bugs/a-long-doubt-excused-any-nonce-gap.md)
 - [A replacement on the same host could not be finished](bugs/a-replacement-on-the-same-host.md)
 - [The audit of a second drill reported a fork](bugs/a-second-drills-audit.md)
+- [A stalled command saw every node down](bugs/a-stalled-command-saw-every-node-down.md)
 - [A variable overrode `--cluster`](bugs/a-variable-overrode-the-cluster.md)
 - [An audit forgot what it had not checked](bugs/an-audit-forgot-what-it-had-not-checked.md)
 - [An audit could not pass the upgrade if the old log took over 30 s to read](bugs/an-audit-of-a-long-old-log.md)

@@ -102,7 +102,8 @@ export async function startDevnet(flags: Partial<typeof SMALL> = {}, ...switches
   const cluster = read();
   after(async () => {
     await stop();
-    rmSync(dir, { recursive: true, maxRetries: 5 });
+    // `.ci/isolate` keeps the folder if the test has failed.
+    if (!process.env.KESTREL_KEEP_HOMES) rmSync(dir, { recursive: true, maxRetries: 5 });
   });
 
   const [url] = cluster.rpc;

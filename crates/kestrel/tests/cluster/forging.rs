@@ -117,8 +117,7 @@ async fn the_logs_leader_appends_no_forgery_and_names_its_author() {
     let among = Position(0)..log.call(&GetLogEnd, TIMEOUT).await.unwrap();
     let wanted = PackedTxs::pack(&among_many).fingerprints().collect();
     assert_eq!(log.call(&SearchLog { among, wanted }, TIMEOUT).await, Ok(Vec::new()));
-    let said = net.run(&["status"]).await.stdout;
-    assert!(said.contains("rpc-2 tried to append a transaction with a false hash"), "{said}");
+    net.status_saying("rpc-2 tried to append a transaction with a false hash").await;
 
     append(&liar, &honest).await;
     assert_eq!(outcome(&net.client, honest[299].hash).await.status, "finalized");
@@ -147,10 +146,9 @@ async fn forged_senders_and_malformed_batches_are_void_and_the_true_copies_still
     assert_eq!(read("eth_getTransactionCount", victim.address).await, U256::ZERO);
     assert_eq!(read("eth_getBalance", PAYEE).await, coins(1));
 
-    let said = net.run(&["status"]).await.stdout;
     for liar in ["rpc-1", "rpc-2"] {
         let named = format!("{liar} appended a transaction with a false hash or sender");
-        assert!(said.contains(&named), "{said}");
+        net.status_saying(&named).await;
     }
     assert!(!bars(&net).await.contains("builder-"), "the builders only trusted the log");
     net.run(&["audit"]).await.succeeded();
@@ -199,7 +197,7 @@ async fn a_builder_that_holds_a_false_leg_is_barred_and_the_cash_is_free_again()
     assert_eq!(status, "finalized");
     let barred = bars(&net).await;
     assert!(barred.contains("builder-2") && !barred.contains("builder-1"), "{barred}");
-    assert!(net.run(&["status"]).await.stdout.contains("barred"));
+    net.status_saying("barred").await;
 
     net.run(&["operator", "lift-bar", "builder-2"]).await.succeeded();
     net.signal("builder-1", nix::sys::signal::Signal::SIGKILL);

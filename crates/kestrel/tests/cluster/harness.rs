@@ -123,11 +123,21 @@ pub fn program() -> String {
 }
 
 /// Runs `kestrel ARGS` to its end, in `dir`.
+///
+/// The kernel shares the cores equally between sessions, so the command has its own. On a busy
+/// machine, an audit would otherwise get one thread's share beside the cluster's hundreds.
 pub async fn kestrel(dir: &Path, args: &[&str]) -> Ran {
-    let run = Command::new(program()).args(args).current_dir(dir).kill_on_drop(true).output();
+    let mut command = Command::new("setsid");
+    let run = command.arg(program()).args(args).current_dir(dir).kill_on_drop(true).output();
     let output = tokio::time::timeout(TIMEOUT, run).await.expect("the command ends").unwrap();
     let text = |bytes| String::from_utf8(bytes).unwrap();
     Ran { code: output.status.code(), stdout: text(output.stdout), stderr: text(output.stderr) }
+}
+
+/// The first run of `status` that says `words`. Just after a stall, it may lack any node or leader.
+pub async fn status_saying(words: &str, status: impl AsyncFn() -> Ran) -> Ran {
+    let says = async || Some(status().await).filter(|ran| ran.stdout.contains(words));
+    eventually(&format!("a status that says {words:?}"), says).await
 }
 
 /// Runs a forced recovery as the manual says: with the `--replace` that it prints, if it asks for one.
@@ -245,6 +255,16 @@ impl Devnet {
     pub async fn status_with(&self, key: &str) -> Value {
         let has_it = async || Some(self.status().await).filter(|status| !status[key].is_null());
         eventually(&format!("a status with {key}"), has_it).await
+    }
+
+    pub async fn status_saying(&self, words: &str) -> Ran {
+        status_saying(words, async || self.run(&["status"]).await).await
+    }
+
+    /// Waits until `kestrel status` passes, and returns what it then says.
+    pub async fn until_well(&self) -> String {
+        let passes = async || Some(self.run(&["status"]).await).filter(|ran| ran.code == Some(0));
+        eventually("a status that passes", passes).await.stdout
     }
 
     pub fn node(&self, name: &str) -> &ClusterNode {

@@ -43,7 +43,7 @@ async fn rights_outlast_a_restart_and_a_restore_brings_back_none_that_were_taken
     access(&net, BANK, &["register", &wallet, consent.trim()]).await.succeeded();
     net.run(&["backup", "monday"]).await.succeeded();
     net.run(&["audit"]).await.succeeded();
-    assert_eq!(net.status().await["stalled"], false);
+    net.until_well().await;
     access(&net, AUDITOR, &["show", &wallet]).await.succeeded();
     access(&net, OFFICER, &["revoke", "auditor", &auditor]).await.succeeded();
     access(&net, BANK, &["suspend", &wallet]).await.succeeded();

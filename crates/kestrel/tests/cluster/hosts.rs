@@ -12,7 +12,9 @@ use kestrel_protocol::Role;
 use tempfile::TempDir;
 use tokio::process::Child;
 
-use crate::harness::{KESTREL, Ran, client_of, kestrel, new_home, permit, until_ready};
+use crate::harness::{
+    KESTREL, Ran, client_of, kestrel, new_home, permit, status_saying, until_ready,
+};
 
 pub const REPLICAS: &str = "ledgers = 1\nlogs = 1";
 pub const WORKERS: &str = "builders = 1\nprovers = 1\nrpcs = 1\nverifiers = ['alder']";
@@ -85,6 +87,10 @@ impl Hosts {
     /// Runs a command on the deployment.
     pub async fn run(&self, args: &[&str]) -> Ran {
         kestrel(self.home(), &[args, &["--cluster", "deployment"]].concat()).await
+    }
+
+    pub async fn status_saying(&self, words: &str) -> Ran {
+        status_saying(words, async || self.run(&["status"]).await).await
     }
 
     /// Where [`Hosts::copy_out`] puts a host's files.

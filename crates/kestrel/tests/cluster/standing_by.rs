@@ -39,7 +39,8 @@ async fn a_standby_takes_over_from_its_twins_checkpoints_and_stands_by_again() {
     for (twin, standby) in pairs {
         until_standby_for(&net, standby, Some(twin)).await;
     }
-    assert!(net.run(&["status"]).await.succeeded().contains("standing by: verifier-2 verifier-3"));
+    let is_shown = async || net.until_well().await.find("standing by: verifier-2 verifier-3");
+    eventually("a status that names both standbys", is_shown).await;
     let has_copy = async || {
         let copy = checkpoints(&net, "verifier-3");
         (!copy.is_empty() && copy == checkpoints(&net, "verifier-1")).then_some(())

@@ -100,6 +100,6 @@ async fn a_chain_whose_parties_made_their_own_secrets_needs_none_replaced() {
     let asked = run("operator pay-in bank-01 1").await.succeeded();
     let id = field(&asked, "id");
     run(&format!("operator approve {id} --token-file approver")).await.succeeded();
-    let status = run("status").await.stdout;
-    assert!(status.contains("Running") && !status.contains("`init`"), "{status}");
+    let status = hosts.status_saying("Running").await.stdout;
+    assert!(!status.contains("`init`"), "{status}");
 }

@@ -314,7 +314,8 @@ async fn a_front_that_keeps_its_folder_follows_a_restore_that_is_undone() {
         net.restart(name);
         net.until_ready(name).await;
     }
-    let front = net.client.node_status(net.node("front-1")).await.unwrap();
+    let status = async || net.client.node_status(net.node("front-1")).await;
+    let front = eventually("the front's status", status).await;
     assert_eq!(front.details["generation"], 0);
     assert_eq!(outcome(&net.client, paid).await.status, "finalized");
 }
