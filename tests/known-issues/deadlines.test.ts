@@ -1,0 +1,154 @@
+// Open bugs of a chain with a time to settle.
+
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { dirname, join } from "node:path";
+import type { TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { type Hex, toHex } from "viem";
+import { eventually } from "../devnet.ts";
+import { type Chain, ask, kill, ready, sign, signal, startChain } from "./chain.ts";
+import { wallet, withdrawing } from "./chain.ts";
+import { knownIssues, need } from "./expected.ts";
+
+const startWithLimit = (t: TestContext, block: string, proof: string, limit: string) =>
+  startChain(t, {
+    "block-time": block,
+    "proof-latency": proof,
+    "settle-within": limit,
+    provers: "10",
+    "provers-per-block": "1",
+    banks: "4",
+    wallets: "1000",
+  });
+
+/** Does `work` while new wallets pay, five a second. Then counts how many of the payments expired. */
+async function whilePaying(chain: Chain, work: (forgetThoseSent: () => void) => Promise<unknown>) {
+  const sends: Promise<Hex | undefined>[] = [];
+  const send = async (index: number) =>
+    (await ask(chain.url, "eth_sendRawTransaction", [(await sign(wallet(index))).raw])).result;
+  const paying = setInterval(() => sends.push(send(10 + sends.length)), 200);
+  let first = 0;
+  await work(() => (first = sends.length)).finally(() => clearInterval(paying));
+  let [accepted, expired] = [0, 0];
+  for (const hash of await Promise.all(sends.slice(first))) {
+    if (!hash) continue;
+    accepted++;
+    if ((await chain.status(hash, /finalized|refused/)).reason === "expired") expired++;
+  }
+  need(accepted, "an accepted payment");
+  return { expired, summary: `${expired} of ${accepted} payments expired` };
+}
+
+knownIssues("deadlines", {
+  async "blocks_lost names no block that commits"(t) {
+    const chain = await startWithLimit(t, "2s", "15s", "40s");
+    const { id } = await chain.bank("bank-03", "allocate", "5", "--to=bank-02", "--drawer=any");
+    await chain.bank("bank-02", "accept", id);
+    const allocations = [await chain.allocate("5"), id];
+    await sleep(6000);
+    await sleep(2200 - (Date.now() % 2000));
+    const [, second] = await Promise.all(
+      allocations.map((it, i) => chain.send(wallet(i), withdrawing(it))),
+    );
+    const blockOfSecond = async () => Number((await chain.status(second, /proposed/)).blockNumber);
+    const block = await blockOfSecond();
+    await sleep(2500);
+    await chain.operator("freezeBank", { bank: "bank-01" });
+    await sleep(3500);
+    need((await blockOfSecond()) === block, "the second leg to stay in its block");
+    await chain.operator("freezeBank", { bank: "bank-03" });
+    const first = Number((await chain.updates("blocks_lost")).at(-1).blockNumber);
+    assert.ok(first >= block, `the leg was in block ${block}, and the update starts at ${first}`);
+  },
+
+  async "a longer limit does not move an expired payment's finalBy"(t) {
+    const chain = await startChain(t, { "proof-latency": "1s", "settle-within": "8s" });
+    await kill(chain.nodes("prover"));
+    const hash = await chain.send(wallet(0));
+    await chain.operator("amend", { settleWithinMs: toHex(60_000) });
+    await sleep(14_000);
+    const before = await chain.status(hash, /expired/);
+    await chain.operator("amend", { settleWithinMs: toHex(600_000) });
+    await sleep(1500);
+    const moved = (await chain.status(hash, /expired/)).finalBy - before.finalBy;
+    assert.ok(!(moved > 0), `it moved by ${moved} ms`);
+  },
+
+  async "an amendment that lengthens both the proofs and the limit expires nothing"(t) {
+    const chain = await startWithLimit(t, "2s", "5s", "10s");
+    await chain.pay(wallet(0));
+    const [proof, settleWithinMs] = [toHex(15_000), toHex(40_000)];
+    const { expired, summary } = await whilePaying(chain, async () => {
+      const amendment = { shortestProofMs: proof, longestProofMs: proof, settleWithinMs };
+      await chain.operator("amend", amendment);
+      await sleep(6000);
+    });
+    assert.equal(expired, 0, summary);
+  },
+
+  async "payments are made once a log that booted with a slow clock has the right time"(t) {
+    const chain = await startWithLimit(t, "2s", "5s", "10s");
+    const [log] = chain.nodes("log");
+    await sleep(3000);
+    await kill([log]);
+    const faults = join(dirname(log.config), "faults");
+    writeFileSync(join(faults, "power-cut"), "");
+    writeFileSync(join(faults, "test.json"), JSON.stringify({ fault: "clock", offset_ms: -6000 }));
+    await sleep(10_000);
+    chain.start([log]);
+    await ready([log]);
+    await chain.setFault(log.name);
+    await sleep(15_000);
+    const { expired, summary } = await whilePaying(chain, () => sleep(3000));
+    assert.equal(expired, 0, summary);
+  },
+
+  async "a stall that is shorter than the slack expires nothing"(t) {
+    const chain = await startWithLimit(t, "2s", "15s", "40s");
+    const { expired, summary } = await whilePaying(chain, async () => {
+      await sleep(6000 - ((Date.now() + 200) % 2000));
+      const began = Date.now();
+      signal(chain.nodes("builder"), "SIGSTOP");
+      await sleep(21_000);
+      signal(chain.nodes("builder"), "SIGCONT");
+      need(Date.now() - began < 22_500, "a stall within the slack of 23 s");
+    });
+    assert.equal(expired, 0, summary);
+  },
+
+  async "a freeze expires no other payment, if the slack is 1.5 proofs"(t) {
+    const chain = await startWithLimit(t, "2s", "15s", "40s");
+    const allocation = await chain.allocate("5");
+    // The cut-off moves in steps of a twelfth of the slack, which fall badly for one block in three.
+    const step = Math.floor(23_000 / 12);
+    let cut = Math.ceil(Date.now() / 2000) * 2000 + 6000;
+    while ((cut + 16_000) % step > 200) cut += 2000;
+    const until = (offset: number) => sleep(Math.max(0, cut + offset - Date.now()));
+    await until(-4000);
+    const { expired, summary } = await whilePaying(chain, async () => {
+      await until(-1000);
+      await chain.send(wallet(0), withdrawing(allocation));
+      await until(14_500);
+      await chain.operator("freezeBank", { bank: "bank-01" });
+    });
+    need((await chain.updates("blocks_lost")).length, "a lost block");
+    assert.equal(expired, 0, summary);
+  },
+
+  async "payments that are accepted after every prover is back are made"(t) {
+    const chain = await startWithLimit(t, "2s", "15s", "40s");
+    const deadlines = async () => (await chain.read("kestrel_getPipeline")).deadlines ?? {};
+    await kill(chain.nodes("prover"));
+    const { expired, summary } = await whilePaying(chain, async (forgetThoseSent) => {
+      await eventually("two misses", async () => (await deadlines()).misses >= 2);
+      await sleep(5000);
+      await eventually("a third come near", async () => (await deadlines()).leftMs < 13_000);
+      chain.start(chain.nodes("prover"));
+      await ready(chain.nodes("prover"));
+      forgetThoseSent();
+      await sleep(10_000);
+    });
+    assert.equal(expired, 0, summary);
+  },
+});

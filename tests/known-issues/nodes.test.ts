@@ -1,0 +1,82 @@
+// Open bugs of nodes that drain, are cut off or serve many clients.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { connect as connectHttp2 } from "node:http2";
+import { connect } from "node:net";
+import { Duplex } from "node:stream";
+import { setTimeout as sleep } from "node:timers/promises";
+import { eventually, request } from "../devnet.ts";
+import { type Node, isRunning, signal, startChain, statusOf } from "./chain.ts";
+import { knownIssues, need } from "./expected.ts";
+
+const socketTo = (url: string) =>
+  connect(Number(new URL(url).port), "127.0.0.1").on("error", () => {});
+
+async function secondsToDrain(node: Node) {
+  const began = Date.now();
+  signal([node], "SIGTERM");
+  await eventually("its end", () => !isRunning(node));
+  return Math.round((Date.now() - began) / 1000);
+}
+
+function memoryInMib({ pid }: Node) {
+  const status = readFileSync(`/proc/${pid}/status`, "utf8");
+  return Math.round(Number(status.match(/RssAnon:\s*(\d+)/)![1]) / 1024);
+}
+
+knownIssues("nodes", {
+  async "one sleeping wallet does not hold a drain to its limit"(t) {
+    const chain = await startChain(t);
+    const socket = socketTo(chain.url);
+    t.after(() => socket.destroy());
+    let isAsleep = false;
+    const link = new Duplex({
+      read() {},
+      write: (bytes, _, done) => (isAsleep ? done() : socket.write(bytes, () => done())),
+    });
+    socket.on("data", (bytes) => isAsleep || link.push(bytes));
+    const session = connectHttp2(chain.url, { createConnection: () => link });
+    const call = session.request({ ":method": "POST", "content-type": "application/json" });
+    await once(call.end(JSON.stringify(request("eth_chainId"))).resume(), "end");
+    await sleep(300);
+    isAsleep = true;
+    const seconds = await secondsToDrain(chain.nodes("rpc")[0]);
+    assert.ok(seconds < 45, `the drain took ${seconds} s`);
+  },
+
+  async "a leader whose peers have stopped does not wait for a successor"(t) {
+    const chain = await startChain(t, { ledgers: "3" });
+    const replicas = chain.nodes("ledger");
+    const leader = await eventually("a leader", async () => {
+      const statuses = await Promise.all(replicas.map(statusOf));
+      return replicas.find((_, i) => statuses[i].leader === true);
+    });
+    signal(
+      replicas.filter((node) => node !== leader),
+      "SIGTERM",
+    );
+    await sleep(7000);
+    const seconds = await secondsToDrain(leader);
+    assert.ok(seconds < 30, `the drain took ${seconds} s`);
+  },
+
+  async "idle connections keep no more than their client may hold"(t) {
+    const chain = await startChain(t);
+    const [node] = chain.nodes("rpc");
+    const before = memoryInMib(node);
+    const body = JSON.stringify(request("eth_chainId")).padEnd(600_000);
+    const head = `host: x\r\ncontent-type: application/json\r\ncontent-length: ${body.length}`;
+    for (let count = 0; count < 500; count++) {
+      const socket = socketTo(chain.url);
+      t.after(() => socket.destroy());
+      socket.write(`POST / HTTP/1.1\r\n${head}\r\n\r\n${body}`);
+      need(String(await once(socket, "data")).startsWith("HTTP/1.1 200"), "an answer");
+    }
+    // A node keeps freed memory for less than this. A client may hold 64 MiB.
+    await sleep(40_000);
+    const grown = memoryInMib(node) - before;
+    assert.ok(grown < 2 * 64, `500 idle connections take ${grown} MiB`);
+  },
+});

@@ -1,0 +1,162 @@
+// Open bugs of restores, forced recoveries and copied hosts.
+
+import assert from "node:assert/strict";
+import { cpSync, existsSync, mkdirSync, readFileSync, statSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { kestrelTransport } from "kestrel-client/viem";
+import { createPublicClient, createWalletClient, http, publicActions } from "viem";
+import { GATEWAY, kestrel } from "../../examples/typescript/kestrel.ts";
+import { freePort } from "../clients/clients.ts";
+import { PAYEE } from "../clients/fixtures.ts";
+import { type Cluster, eventually } from "../devnet.ts";
+import { ask, kill, ready, signal, startChain, wallet, wipe, withdrawing } from "./chain.ts";
+import { knownIssues, need } from "./expected.ts";
+
+knownIssues("recovery", {
+  async "copies of every host's folders do not serve beside the chain"(t) {
+    const chain = await startChain(t, { ledgers: "3" });
+    const originals = chain.cluster.nodes;
+    signal(originals, "SIGSTOP");
+    const [from, to] = [join(chain.dir, "nodes"), join(chain.dir, "copies")];
+    cpSync(from, to, { recursive: true, filter: (path) => !statSync(path).isSocket() });
+    // The copies share the archive, and have other ports in place of other hosts.
+    const ADDRESS = /127\.0\.0\.1:\d+/g;
+    const topology = readFileSync(join(chain.dir, "topology.json"), "utf8");
+    const texts = [topology, ...originals.map((node) => readFileSync(node.config, "utf8"))];
+    const moved = new Map<string, string>();
+    for (const address of new Set(texts.join().match(ADDRESS)))
+      moved.set(address, `127.0.0.1:${await freePort()}`);
+    const move = (text: string) =>
+      text
+        .replaceAll(from, to)
+        .replaceAll("topology.json", "moved.json")
+        .replace(ADDRESS, (address) => moved.get(address)!);
+    writeFileSync(join(chain.dir, "moved.json"), move(topology));
+    const copy: Cluster = JSON.parse(move(JSON.stringify(chain.cluster)));
+    copy.nodes.forEach((node, i) => writeFileSync(node.config, move(texts[i + 1])));
+    chain.start(copy.nodes);
+    await ready(copy.nodes);
+    signal(originals, "SIGCONT");
+
+    const acknowledges = async ({ ledger, banks }: Cluster, side: number) => {
+      const transfer = { commandId: `side-${side}`, recipient: "bank-02", amount: "0x1" };
+      for (const end = Date.now() + 20_000; Date.now() < end; await sleep(200))
+        for (const url of ledger)
+          if ((await ask(url, "harrowgate_transfer", [transfer], banks[0].token)).result)
+            return true;
+    };
+    const sides = await Promise.all([chain.cluster, copy].map(acknowledges));
+    assert.ok(!sides.every(Boolean), "both the originals and the copies acknowledged a transfer");
+  },
+
+  async "status does not ask to finish a forced recovery that the group has outrun"(t) {
+    const chain = await startChain(t, { ledgers: "3" });
+    const [chosen, ...others] = chain.nodes("ledger");
+    await chain.pay(wallet(0));
+    await kill([chosen, ...others]);
+    const force = ["--replace", "1", "--old-hosts-off", "--config", chosen.config, "--force"];
+    await chain.kestrel("replica", "recover", ...force);
+    chain.start(others);
+    await ready(others);
+    const { blockNumber } = await chain.pay(wallet(1));
+    chain.start([chosen]);
+    await sleep(8000);
+    const { isOk, said } = await chain.command("status");
+    if (!isOk || !said.includes("empty data folders")) return;
+
+    await kill(others);
+    wipe(others);
+    chain.start(others);
+    const followers = chain.nodes("rpc", "builder", "verifier");
+    const isUndone = () => followers.some((node) => existsSync(join(node.dataDir, "alarm.json")));
+    for (let second = 0; second < 30 && !isUndone(); second++) await sleep(1000);
+    assert.ok(!isUndone(), `its advice undid the final block ${Number(blockNumber)}`);
+  },
+
+  async "a token that was replaced revokes nothing after a restore"(t) {
+    const chain = await startChain(t);
+    const [id, [{ token }]] = [await chain.allocate("5"), chain.cluster.banks];
+    await chain.backUp();
+    chain.unmountArchive();
+    // This applies, and then fails for want of the archive.
+    const file = join(chain.dir, "new.token");
+    await chain.command("bank", "--as=bank-01", "rotate-token", "--new-token-file", file);
+    need((await chain.harrowgate(token, "revokeAllocation", { id })).error, "a dead token");
+    await kill(chain.nodes("ledger", "log"));
+    chain.mountArchive();
+    await chain.restore();
+    await chain.harrowgate(token, "revokeAllocation", { id });
+    const { state } = await chain.operator("getAllocation", { id });
+    assert.equal(state, "live", `the allocation is ${state}`);
+  },
+
+  async "viem does not call a payment that a restore lost a success"(t) {
+    const chain = await startChain(t, { "block-time": "2s" });
+    const usual = { ...kestrel, supportsTransactionReplacementDetection: true };
+    const options = { account: wallet(1), chain: usual, transport: kestrelTransport(chain.url) };
+    const viem = createWalletClient(options).extend(publicActions);
+    await chain.pay(wallet(0));
+    await kill(chain.nodes("prover"));
+    await chain.backUp();
+    const hash = await viem.sendTransaction({ to: PAYEE, value: 5n });
+    const waiting = viem.waitForTransactionReceipt({ hash, timeout: 90_000 }).catch(() => null);
+    await sleep(3000);
+    await chain.restore();
+    await chain.reopen();
+    chain.start(chain.nodes("prover"));
+    await sleep(8000);
+    await viem.sendTransaction({ to: wallet(2).address, value: 7n });
+    const receipt = await waiting;
+    const isMistaken = receipt?.status === "success" && receipt.transactionHash !== hash;
+    assert.ok(!isMistaken, "its wait returned the receipt of the wallet's next payment");
+  },
+
+  async "a stock viem watcher at /wallet hears an event after a restore, or an error"(t) {
+    const chain = await startChain(t);
+    const allocation = await chain.allocate("5");
+    const head = async () => Number(await chain.read("eth_blockNumber"));
+    let [events, errors] = [0, 0];
+    const transport = http(`${chain.url}/wallet`);
+    const stop = createPublicClient({ transport, pollingInterval: 500 }).watchEvent({
+      address: GATEWAY,
+      fromBlock: 1n,
+      onLogs: (logs) => (events += logs.length),
+      onError: () => errors++,
+    });
+    t.after(stop);
+    await chain.backUp();
+    await sleep(25_000);
+    const lostHead = await head();
+    await chain.restore();
+    await chain.reopen();
+    await chain.pay(wallet(0));
+    errors = 0;
+    const { blockNumber } = await chain.pay(wallet(1), withdrawing(allocation));
+    need(Number(blockNumber) < lostHead, "an event below the lost head");
+    await eventually("the lost head", async () => (await head()) > lostHead + 10);
+    assert.ok(events + errors > 0, "it skipped the event in silence");
+  },
+
+  async "a payee hears of new payments after a restore from a backup alone"(t) {
+    const chain = await startChain(t, { retain: "30s" });
+    let nonce = 0;
+    await eventually("a backup that is older than the window", async () => {
+      await chain.pay(wallet(0), { nonce: nonce++ });
+      await sleep(3000);
+      return existsSync(join(await chain.backUp(), "state.backup"));
+    });
+    const followers = chain.nodes("builder", "prover", "verifier", "rpc");
+    await kill(chain.cluster.nodes);
+    wipe(followers);
+    chain.unmountArchive();
+    mkdirSync(join(chain.dir, "archive"));
+    chain.start(followers);
+    await chain.restore();
+    await chain.reopen("--without-archive", "--accept-lost-refusals");
+    const { blockNumber: fromBlock } = await chain.pay(wallet(1));
+    await sleep(20_000);
+    const { error } = await ask(chain.url, "kestrel_getTransfers", [{ address: PAYEE, fromBlock }]);
+    assert.ok(!error, error?.message);
+  },
+});
