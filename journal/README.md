@@ -1,7 +1,7 @@
 # The journal
 
 Each file in this folder records one [design decision](#decisions): the problem, the options, what was measured and what failed. Each file in `bugs/` records [one bug](#bugs): who found it,
-how it showed, its cause, the fix and its test. The manual lists the bugs that [are still open](../docs/limits.md#known-issues).
+how it showed, its cause, the fix and its test. The README lists the bugs that [are still open](../README.md#known-issues).
 
 An entry describes the product as it was when the entry was written, sometimes in older words. [The manual](../README.md#documentation) describes it as it is.
 
@@ -320,6 +320,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | [simulating-the-hold-list](simulating-the-hold-list.md) | The simulation plays contract-made legs, liars and forgers. |  |
 | [simulation](simulation.md) | One seeded simulation drives the real state machines. | Its wallets and checks: [simulating-the-hold-list](simulating-the-hold-list.md) |
 | [sites-in-the-bench](sites-in-the-bench.md) | The bench plays sites and their faults, and measures what a lost one costs. |  |
+| [tests-of-the-known-issues](tests-of-the-known-issues.md) | Run the scripts of the known bugs again, and give each bug that stays open a test that is expected to fail, and that can never fail CI. |  |
 | [the-queues-behind-the-turnstile](the-queues-behind-the-turnstile.md) | The 8 s were in the generator and in Tokio's queues. A full chain or rpc node now turns new payments away, and the end of a stall does not. |  |
 | [turning-a-wallet-away](turning-a-wallet-away.md) | A refused fill gets the prices alone, the line is kept short, and a busy node slows its waiting wallets' polls. |  |
 | [two-real-builds](two-real-builds.md) | CI upgrades to a second build that a script makes from this source, and compares the formats with a record of the last release. Every message travels as a struct. |  |

@@ -38,7 +38,7 @@ The checker caught all 15 records that were doctored for it.
 3. **Open statuses had no `finalBy`,** 8,129 times. A node gives none for a payment that was accepted 5 s or more after it last heard Harrowgate, which the manual did not say until the tester's trials. Injected faults explain all but 501. Those fit a node that lagged, which a client cannot see. No `finalBy` that was given was wrong.
 4. **200 calls failed at fronts with no fault injected.** For 12 s the nodes said that they were behind, most likely because the machine was starved.
 
-The first two are [known issues](../docs/limits.md#known-issues).
+The first two are [known issues](../README.md#known-issues).
 
 ## Not checked
 
