@@ -31,6 +31,7 @@ Each script ran once on a release build of 6f6cb6fa, before any of the fixes tha
 | `blocks_lost` names a block that commits, and `finalBy` moves. | Showed |
 | Payments expire needlessly. | 13 of 133 in a short stall, 4 of 48 after a freeze, 9 of 39 after an amendment, 19 of 66 after the provers' return, and all 177 after a boot with a slow clock |
 | Simulations at an old block lock others out. | Showed. 23 of 23 calls failed. |
+| A stall with deadlines outgrows `backlog_mib`. | Showed, at 1,425 MiB under a limit of 400 |
 | Idle connections keep their buffers. | Showed, at 762 KiB each |
 | A drain waits in vain. | 41 s for a successor, and 60 s for a sleeping wallet |
 | A restarted rpc node is ready while it is behind. | Showed, up to 10 s behind |
@@ -39,7 +40,7 @@ Each script ran once on a release build of 6f6cb6fa, before any of the fixes tha
 | The bench reports a breach that is none. | Showed in all four scripts |
 | `--settle-within` stops at an hour. | Showed |
 | A `Payer` pays after `expired`, ignores its time limit, is stuck after a rise of the price, or throws in an overload. | Did not show |
-| A viem watcher that begins in an outage misses events. | Did not show with viem 2.58.14, which it never had. |
+| A viem watcher that begins in an outage misses events. | Did not show with viem 2.58.14, and never had. With 2.58.24, on a later test build, 0 of 10 watchers heard their event. |
 | Fees go to a replaced account, or a withdrawal's ID is `expired` and then settles. | Did not show |
 | Refused requests end an HTTP/2 connection. | Did not show |
 | A node's pause fails uploads. | Did not show, but it had shown in only one run of five. |

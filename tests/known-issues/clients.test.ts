@@ -6,6 +6,7 @@ import { writeFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { FetchRequest, JsonRpcProvider } from "ethers";
+import { kestrelTransport } from "kestrel-client/viem";
 import { createPublicClient, http } from "viem";
 import { GATEWAY } from "../../examples/typescript/kestrel.ts";
 import { PAYEE } from "../clients/fixtures.ts";
@@ -50,6 +51,26 @@ knownIssues("clients", {
     }
     need(replies === 0, "no poll to be answered");
     assert.equal(skipped, 0, `${skipped} of 100 filters never gave their event`);
+  },
+
+  async "a package's watcher that starts in an outage hears the events after it"(t) {
+    const chain = await startChain(t);
+    const [allocation, ledger] = [await chain.allocate("5"), chain.nodes("ledger")];
+    await kill(ledger);
+    await sleep(8000);
+    // These are the first calls of a watcher in viem 2.58.24. The version that we pin makes only the second.
+    const client = createPublicClient({ transport: kestrelTransport(chain.url) });
+    const making = client
+      .getBlockNumber()
+      .then(() => client.createEventFilter({ address: GATEWAY }));
+    making.catch(() => {});
+    await sleep(3000);
+    const hash = await chain.send(wallet(0), withdrawing(allocation));
+    await sleep(5000);
+    chain.start(ledger);
+    const [filter] = [await making, await chain.status(hash, /finalized/)];
+    const events = await client.getFilterChanges({ filter });
+    assert.ok(events.length > 0, "it never heard of a payment that was sent after it had started");
   },
 
   async "stock ethers hears events behind the shipped balancer, or an error"(t) {
