@@ -36,6 +36,7 @@ Each script ran once on a release build of 6f6cb6fa, before any of the fixes tha
 | A drain waits in vain. | 41 s for a successor, and 60 s for a sleeping wallet |
 | A restarted rpc node is ready while it is behind. | Showed, up to 10 s behind |
 | `status` passes just after a stall. | Showed in 4 of 5 rounds |
+| `status` passes while lost old IDs are uploaded again. | Showed |
 | The bench passes a planted breach. | Showed in all four forms |
 | The bench reports a breach that is none. | Showed in all four scripts |
 | `--settle-within` stops at an hour. | Showed |

@@ -5,7 +5,7 @@ import type { TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { eventually } from "../devnet.ts";
 import { openTab } from "../page/tab.ts";
-import { startChain, wallet } from "./chain.ts";
+import { kill, startChain, statusOf, wallet } from "./chain.ts";
 import { knownIssues, need } from "./expected.ts";
 
 const RUNNING = /^\s*Running/;
@@ -45,5 +45,28 @@ knownIssues("the page", {
       if (RUNNING.test(verdict) && !verdict.includes("expir")) running++;
     }
     assert.equal(running, 0, `it said Running after ${running} of 3 expired payments`);
+  },
+
+  async "it does not call an expired payment proposed"(t) {
+    const flags = { "proof-latency": "1s", "settle-within": "5s" };
+    const { chain, search, sees, textOf } = await startWithPage(t, flags);
+    await kill(chain.nodes("prover"));
+    const hash = await chain.send(wallet(0));
+    await chain.status(hash, /expired/);
+    await search(hash);
+    await sees("story", /expired/i);
+    let story = "";
+    for (let look = 0; look < 20 && !story.includes("Proposed in block"); look++, await sleep(500))
+      story = await textOf("story");
+    assert.ok(!story.includes("Proposed in block"), "its story says Proposed in block");
+  },
+
+  async "it can be opened at a node that restarts while Harrowgate is away"(t) {
+    const chain = await startChain(t);
+    await kill(chain.nodes("ledger", "rpc"));
+    chain.start(chain.nodes("rpc"));
+    await eventually("the node's start", async () => (await statusOf(chain.nodes("rpc")[0])).role);
+    await sleep(10_000);
+    assert.ok(await fetch(chain.url).catch(() => null), "the port refuses connections");
   },
 });
