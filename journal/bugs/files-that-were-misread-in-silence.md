@@ -1,6 +1,7 @@
 # Renewed keys were ignored, and two values misread, in silence
 
 - **Topic:** The operator's tools and the manual
+- **Overturned by:** [a-transfer-of-5-000-moved-five](a-transfer-of-5-000-moved-five.md), for the amounts of commands
 
 **Found by** a model that tried 214 variants of five files, and 108 descriptions for `init`.
 

@@ -201,13 +201,11 @@ impl ChainSpec {
         }
     }
 
-    /// Much of the world writes five thousand as `5.000`, and genesis cannot be corrected.
+    /// Genesis cannot be corrected, so this takes no such amount unless the chain needs them.
     fn check_grouping(&self, text: &str) -> anyhow::Result<()> {
         let (whole, fraction) = text.split_once('.').unwrap_or_default();
-        let could_be_thousands =
-            (1..=3).contains(&whole.len()) && !whole.starts_with('0') && fraction.len() == 3;
         ensure!(
-            !could_be_thousands || self.decimals == Decimals::try_from(3).ok(),
+            !could_group_thousands(text) || self.decimals == Decimals::try_from(3).ok(),
             "{text:?} could have a thousands separator or a decimal point: write \
              \"{whole}{fraction}\" for the first, or \"{text}0\" for the second"
         );
@@ -448,6 +446,12 @@ impl ChainSecrets {
         accounts.extend(self.chain.contract_of_rights()?.map(|it| (Genesis::ACCESS, it)));
         Ok(accounts)
     }
+}
+
+/// Much of the world writes five thousand as `5.000`.
+pub fn could_group_thousands(amount: &str) -> bool {
+    let (whole, fraction) = amount.split_once('.').unwrap_or_default();
+    (1..=3).contains(&whole.len()) && !whole.starts_with('0') && fraction.len() == 3
 }
 
 #[cfg(test)]

@@ -38,7 +38,7 @@ pub mod voters;
 
 pub use access::AccessSpec;
 pub use banks::Banks;
-pub use chain::{ChainSpec, random_key};
+pub use chain::{ChainSpec, could_group_thousands, random_key};
 pub use description::Description;
 pub use folder::{Folder, Placement, Site};
 pub use limits::LimitSpec;

@@ -3,6 +3,7 @@
 use std::{fmt, str::FromStr};
 
 use alloy_primitives::U128;
+use kestrel_deploy::could_group_thousands;
 use kestrel_protocol::{
     Amount,
     money::{COIN_DECIMALS, InCoins},
@@ -20,6 +21,11 @@ pub struct Coins(U128);
 pub enum BadAmount {
     #[error("write an amount of coins with digits and at most one point, such as 1250.75")]
     NotDecimal,
+    #[error(
+        "that could have a thousands separator or a decimal point: leave out the point for the \
+         first, or the last zeros for the second"
+    )]
+    Ambiguous,
     #[error("a coin has only {DECIMALS} decimal places")]
     TooPrecise,
     #[error("that is more cash than there can be")]
@@ -36,6 +42,10 @@ impl FromStr for Coins {
         let digits = format!("{whole}{fraction}");
         if digits.is_empty() || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
             return Err(BadAmount::NotDecimal);
+        }
+        // With another last digit, a chain of two decimal places refuses it, and one of three needs it.
+        if could_group_thousands(text) && text.ends_with('0') {
+            return Err(BadAmount::Ambiguous);
         }
         let fraction = fraction.trim_end_matches('0');
         if fraction.len() > DECIMALS {
@@ -78,6 +88,12 @@ mod tests {
         }
         assert_eq!("0.0000000000000000001".parse::<Coins>(), Err(BadAmount::TooPrecise));
         assert_eq!("340282366920938463464".parse::<Coins>(), Err(BadAmount::TooLarge));
+        for text in ["5.000", "250.000", "1.500", "12.340"] {
+            assert_eq!(text.parse::<Coins>(), Err(BadAmount::Ambiguous), "{text:?}");
+        }
+        for text in ["5.00", "0.500", "1.125", "1000.000", "5.0000"] {
+            assert!(text.parse::<Coins>().is_ok(), "{text:?}");
+        }
         assert_eq!("0.00".parse::<Coins>(), Err(BadAmount::Zero));
     }
 }
