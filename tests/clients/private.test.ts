@@ -132,6 +132,12 @@ test("a connection outlives its tokens, and one with no viewer is told that it n
   await assert.rejects(new Connection(url).request(balance), { reason: "unauthenticated" });
 });
 
+test("a gateway's key in the bearer's header is not taken for a bad token", async () => {
+  const viewer = privateKeyToAccount(devKey(keys++));
+  const connection = new Connection(url, { viewer, headers: { authorization: "Bearer key" } });
+  assert.ok(await connection.request({ method: "eth_getBalance", params: [viewer.address] }));
+});
+
 test("viem's own token for a zone works, and so does cast with one in its headers", async () => {
   const wallet = viemOf(devKey(keys++));
   const { token } = await Actions.zone.signAuthorizationToken(wallet, { zoneId: 0 });

@@ -86,6 +86,10 @@ impl Viewers for TokenChecker {
         })
     }
 
+    fn is_token(&self, text: &[u8]) -> bool {
+        Token::parse(text).is_ok()
+    }
+
     fn without_token(&self, method: &str) -> Answer<()> {
         match class_of(method) {
             Class::NoToken => Ok(()),

@@ -20,6 +20,9 @@ pub trait Viewers: Send + Sync + 'static {
         token: &'a [u8],
     ) -> BoxFuture<'a, Result<Viewer, Unidentified>>;
 
+    /// Whether the text has the form of a token.
+    fn is_token(&self, text: &[u8]) -> bool;
+
     /// Fails unless this method needs no token.
     fn without_token(&self, method: &str) -> Answer<()>;
 }
@@ -44,7 +47,8 @@ pub(super) async fn identify(
     request: Request,
 ) -> (Request, Result<Option<Duration>, Unidentified>) {
     let viewers = server.service.methods.viewers.as_ref();
-    let Some((viewers, token)) = viewers.and_then(|it| Some((it, token_of(&request)?))) else {
+    let Some((viewers, token)) = viewers.and_then(|it| Some((it, token_of(&request, &**it)?)))
+    else {
         return (request, Ok(None));
     };
     let viewer = viewers.identify(caller, token).await;
@@ -53,11 +57,13 @@ pub(super) async fn identify(
 }
 
 /// Only a WebSocket may have it in its URL: a browser can give that no header, but URLs get into logs.
-fn token_of(request: &Request) -> Option<&[u8]> {
+fn token_of<'a>(request: &'a Request, viewers: &dyn Viewers) -> Option<&'a [u8]> {
     let in_url = || {
         let query = request.uri().query().filter(|_| is_upgrade_request(request))?;
         query.split('&').find_map(|pair| pair.strip_prefix("token="))
     };
     let own = request.headers().get("x-authorization-token").map(|value| value.as_bytes());
-    own.or_else(|| bearer_token(request.headers()).or_else(in_url).map(str::as_bytes))
+    // A gateway may pass on the key that its own clients show.
+    let bearer = || bearer_token(request.headers()).filter(|it| viewers.is_token(it.as_bytes()));
+    own.or_else(|| bearer().or_else(in_url).map(str::as_bytes))
 }
