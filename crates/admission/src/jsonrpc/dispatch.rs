@@ -23,7 +23,7 @@ use super::{
     wire::{self, Call, Text},
 };
 use crate::{
-    Caller, Permit, Request,
+    Caller, Effect, Permit, Request,
     connections::Unfinished,
     request::{Shared, Waiting},
     turns,
@@ -41,6 +41,8 @@ pub struct Reply {
     /// See [`Text::shared`].
     pub shared: Vec<(usize, Arc<SharedJson>)>,
     pub subscriptions: Vec<Accepted>,
+    /// To be run only if the reply can still be sent.
+    pub effects: Vec<Effect>,
     /// See [`Methods::should_repeat`](super::Methods).
     pub should_repeat: bool,
     pub is_stale: bool,
@@ -126,8 +128,8 @@ impl Server {
         let should_repeat = self.service.methods.should_repeat(&calls, &answers);
         let reply =
             self.reply(caller, write_all(&calls, answers, is_batch), running.made.into_inner());
-        effects.take().into_iter().for_each(|effect| effect());
-        Reply { should_repeat, is_stale: request.is_stale(), lacks_viewer, ..reply }
+        let (effects, is_stale) = (effects.take(), request.is_stale());
+        Reply { effects, should_repeat, is_stale, lacks_viewer, ..reply }
     }
 
     fn reply(&self, caller: &Caller, mut text: Text, mut made: Made) -> Reply {

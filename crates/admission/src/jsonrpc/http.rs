@@ -78,8 +78,10 @@ impl Server {
         let most = self.most_bytes(refusal.is_some());
         let (status, text) = match (Box::pin(self.read(caller, incoming, most)).await, refusal) {
             (Ok(body), refusal) => {
+                let reply = self.answer(caller, &body.bytes, refusal, None).await;
+                reply.effects.into_iter().for_each(|effect| effect());
                 let dispatch::Reply { text, shared, should_repeat, is_stale, lacks_viewer, .. } =
-                    self.answer(caller, &body.bytes, refusal, None).await;
+                    reply;
                 let text = text.unwrap_or_else(|| vec![Bytes::from_static(b"null")]);
                 let is_zipped = may_zip && !should_repeat && !shared.is_empty();
                 let status = match (lacks_viewer, should_repeat) {

@@ -2,7 +2,9 @@
 
 use std::{
     collections::HashMap,
+    future::poll_fn,
     io,
+    pin::pin,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -63,6 +65,8 @@ pub(super) struct Socket {
     dismissed_at: OnceLock<Instant>,
     /// Why a subscription has ended, if only closing the socket can tell its client.
     failure: SetOnce<String>,
+    /// Its reader holds this while it takes what has arrived, which may end with a close frame.
+    is_open: Mutex<bool>,
 }
 
 struct Frame(OpCode, Vec<Bytes>, Option<OwnedSemaphorePermit>);
@@ -100,6 +104,7 @@ pub fn upgrade(
             subscriptions: Mutex::default(),
             dismissed_at: OnceLock::new(),
             failure: SetOnce::new(),
+            is_open: Mutex::new(true),
         });
         let (reading, writing) = tokio::io::split(TokioIo::new(stream));
         tokio::select! {
@@ -120,10 +125,37 @@ pub fn upgrade(
 
 impl Socket {
     async fn read(self: &Arc<Self>, mut stream: impl AsyncRead + Unpin, token: Option<[u8; 32]>) {
-        let mut reader = Reader::new(BufReader::new(&mut stream));
+        let (code, reason) = {
+            let mut reading = pin!(self.take_requests(&mut stream, token));
+            poll_fn(|context| {
+                let mut is_open = self.is_open.lock();
+                let end = reading.as_mut().poll(context);
+                *is_open = end.is_pending();
+                end
+            })
+            .await
+        };
+        self.close(code, &reason);
+        match self.is_sent_away() {
+            // Closing with unread bytes would reset the connection, and lose the last replies.
+            true => drop(
+                timeout(LAST_WORDS_TIME, tokio::io::copy(&mut stream, &mut tokio::io::sink()))
+                    .await,
+            ),
+            false => sleep(LAST_WORDS_TIME).await,
+        }
+    }
+
+    /// Gives the code and the reason with which to close.
+    async fn take_requests(
+        self: &Arc<Self>,
+        stream: impl AsyncRead + Unpin,
+        token: Option<[u8; 32]>,
+    ) -> (u16, String) {
+        let mut reader = Reader::new(BufReader::new(stream));
         // Each request that may be held has a clone.
         let may_be_held = Arc::new(());
-        let (code, reason) = loop {
+        loop {
             let place = self.requests.clone().acquire_owned().await.ok();
             let (mut caller, mut refusal) = (self.caller.clone(), None);
             let incoming = async {
@@ -164,16 +196,6 @@ impl Socket {
                 Err(why) => break (TRY_AGAIN_LATER, why.to_string()),
             }
             self.caller.connection.heard();
-        };
-        drop(reader);
-        self.close(code, &reason);
-        match self.is_sent_away() {
-            // Closing with unread bytes would reset the connection, and lose the last replies.
-            true => drop(
-                timeout(LAST_WORDS_TIME, tokio::io::copy(&mut stream, &mut tokio::io::sink()))
-                    .await,
-            ),
-            false => sleep(LAST_WORDS_TIME).await,
         }
     }
 
@@ -217,9 +239,15 @@ impl Socket {
         place: Option<OwnedSemaphorePermit>,
     ) {
         let reply = self.server.answer(&caller, &body.bytes, refusal, Some(&self)).await;
-        if let Some(text) = reply.text {
+        // A filter's cursor moves only for a reply that is queued ahead of any close frame.
+        let is_open = (!reply.effects.is_empty()).then(|| self.is_open.lock());
+        if is_open.as_deref() == Some(&true) {
+            reply.effects.into_iter().for_each(|effect| effect());
+        }
+        if let Some(text) = reply.text.filter(|_| is_open.as_deref() != Some(&false)) {
             self.queue(Frame(OpCode::Text, text, place));
         }
+        drop(is_open);
         reply
             .subscriptions
             .into_iter()
@@ -257,7 +285,7 @@ impl Socket {
     }
 
     async fn unless_stalled(&self, write: impl Future<Output = io::Result<()>>) -> io::Result<()> {
-        let (mut write, stall) = (std::pin::pin!(write), self.server.stall);
+        let (mut write, stall) = (pin!(write), self.server.stall);
         loop {
             match timeout(stall, &mut write).await {
                 Ok(written) => return written,

@@ -1,10 +1,14 @@
 //! What well-behaved clients get.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::SeqCst},
+};
 
+use kestrel_admission::jsonrpc::Methods;
 use serde_json::{Value, json};
 
-use crate::{OneToken, Port, call};
+use crate::{OneToken, Port, call, text};
 
 const TEXT: u8 = 0x81;
 
@@ -140,4 +144,27 @@ async fn a_long_string_of_anything_but_printable_ascii_is_refused_unparsed() {
     let short_and_plain = json!([2, long("0a \"\\"), vec!["\"\u{7f}"; 30_000]]);
     let reply = port.post("", call(1, "nothing", short_and_plain)).await.reply().await;
     assert_eq!(reply["error"]["code"], -32601);
+}
+
+/// A filter's poll moves its cursor by such an effect.
+#[tokio::test]
+async fn a_call_has_its_effect_only_if_its_reply_is_ahead_of_the_sockets_close() {
+    let (effects, mut methods) = (Arc::new(AtomicUsize::new(0)), Methods::default());
+    let counted = effects.clone();
+    methods.add("poll", move |request, _| {
+        let counted = counted.clone();
+        request.when_answered(move || _ = counted.fetch_add(1, SeqCst));
+        async { Ok(text(1)) }
+    });
+    let port = Port::serving(methods, json!({}), None).await;
+    let poll = call(1, "poll", json!([])).to_string();
+    let frame = [&[TEXT, 0x80 | poll.len() as u8, 0, 0, 0, 0], poll.as_bytes()].concat();
+    for round in 1..=40 {
+        let mut socket = port.websocket().await;
+        socket.write(&frame).await;
+        assert_eq!(socket.message().await["result"], "x");
+        socket.write([&frame[..], &[0x88, 0x80, 0, 0, 0, 0]].concat()).await;
+        socket.until_closed().await;
+        assert_eq!(effects.load(SeqCst), round);
+    }
 }
