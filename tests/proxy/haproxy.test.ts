@@ -1,5 +1,6 @@
 // viem behind HAProxy, while the nodes are restarted and frozen, and other wallets misbehave.
-// PROTOCOL=http2 has HAProxy speak that to the nodes. RESTARTS and RATE make the first test a long one.
+// PROTOCOL=http2 has HAProxy speak that to the nodes. RESTARTS and RATE make the first test a long one,
+// and TIMES=default gives it the proofs and the notice of a real chain.
 
 import assert from "node:assert/strict";
 import { type ChildProcess, spawn } from "node:child_process";
@@ -17,6 +18,7 @@ import { startHaproxy } from "./haproxy.ts";
 
 const IS_HTTP2 = process.env.PROTOCOL === "http2";
 const [RESTARTS, RATE] = [Number(process.env.RESTARTS ?? 2), Number(process.env.RATE ?? 10)];
+const IS_QUICK = process.env.TIMES !== "default";
 const WALLETS = 40 * RATE;
 const PAYEE = `0x${"42".repeat(20)}` as const;
 
@@ -26,15 +28,16 @@ const net = await startDevnet({
   ledgers: "3",
   logs: "3",
   wallets: String(WALLETS),
-  "proof-latency": "1s",
-  provers: "8",
+  ...(IS_QUICK
+    ? { "proof-latency": "1s", provers: "8" }
+    : { "proof-latency": "15s", "block-time": "2s", provers: "20" }),
 });
 await net.whileStopped(async () => {
   const settings = `
 [public.limits]
 trusted_proxies = ["127.0.0.1/32"]
 [drain]
-notice_seconds = 3
+notice_seconds = ${IS_QUICK ? 3 : 10}
 `;
   const rpcs = net.cluster.nodes.filter((node) => node.role === "rpc");
   rpcs.forEach((node) => appendFileSync(node.config, settings));
@@ -61,9 +64,9 @@ async function pay(number: number, through = proxy, onSent = () => {}) {
 async function drain(names: string[]) {
   const nodes = net.cluster.nodes.filter((node) => names.includes(node.name));
   nodes.forEach((node) => process.kill(node.pid, "SIGTERM"));
-  await eventually("their end", () =>
-    nodes.every((node) => !statSync(`/proc/${node.pid}`, { throwIfNoEntry: false })),
-  );
+  // Each is watched by itself, since the ID of the first to end may be reused before the last has.
+  const isGone = (pid: number) => !statSync(`/proc/${pid}`, { throwIfNoEntry: false });
+  await Promise.all(nodes.map(({ name, pid }) => eventually(`${name} end`, () => isGone(pid))));
   for (const node of nodes) {
     const log = openSync(join(net.dir, `${node.name}-restarted.log`), "a");
     const child = spawn(process.env.KESTREL ?? "kestrel", ["node", "--config", node.config], {
@@ -152,6 +155,21 @@ test("a wallet that gives up on its calls fails nobody who waits", async () => {
     return { payments };
   });
   await Promise.all(payments);
+});
+
+test("each poll of a filter reaches the node that has it", async () => {
+  const { agent, fetchFn } = proxy.stranger(0);
+  const ask = async (method: string, ...params: unknown[]) =>
+    (await fetchFn(proxy.url, { body: JSON.stringify(request(method, ...params)) })).json();
+  // A node that is briefly behind leaves the balancer, which moves its clients.
+  await eventually("eight polls in a row", async () => {
+    const { result: id } = await ask("eth_newBlockFilter");
+    for (let polls = 0; polls < 8; polls++) {
+      if ((await ask("eth_getFilterChanges", id)).error) return false;
+    }
+    return true;
+  });
+  agent.destroy();
 });
 
 test("a WebSocket opens", async () => {
