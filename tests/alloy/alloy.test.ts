@@ -66,6 +66,12 @@ test("equal payments through several nodes are each made once", async () => {
   assert.deepEqual([lines, await balance(3)], [Array(8).fill("Success"), 8]);
 });
 
+test("a node that at once cannot tell fails no payment beside a healthy one", async (t) => {
+  const bad = await serve(t, (asked) => failAll(asked, -32002, "cannot tell"));
+  const lines = await alloy("pay", Array(8).fill(payment(5)), bad, walletUrls[0]);
+  assert.deepEqual([lines, await balance(5)], [Array(8).fill("Success"), 8]);
+});
+
 test("a lost reply to a send and a failed poll misreport nothing", async (t) => {
   const seen = new Set<string>();
   const url = await serve(t, async (asked) => {

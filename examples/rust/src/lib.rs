@@ -20,22 +20,28 @@ use alloy::{
     network::{EthereumWallet, NetworkTransactionBuilder},
     primitives::{Address, B256, TxHash, U64},
     providers::{DynProvider, Provider, ProviderBuilder},
-    rpc::{client::RpcClient, json_rpc::ErrorPayload, types::TransactionRequest},
+    rpc::{
+        client::RpcClient,
+        json_rpc::{ErrorPayload, RequestPacket},
+        types::TransactionRequest,
+    },
     transports::{
-        RpcError,
+        BoxTransport, RpcError, TransportErrorKind, TransportFut,
         http::{Http, reqwest::Url},
         layers::FallbackLayer,
     },
 };
 use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout};
-use tower::Layer;
+use tower::{Layer, Service, service_fn};
 
 /// It outlasts a held call for a receipt. alloy sets no limit of its own.
 const ATTEMPT: Duration = Duration::from_secs(35);
 const PAUSE: Duration = Duration::from_millis(500);
 /// No new attempt at a send starts after this long.
 const PATIENCE: Duration = Duration::from_secs(120);
+/// The node cannot tell, or cannot read its disk.
+const ASK_ANOTHER: [i64; 2] = [-32002, -32603];
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -58,13 +64,30 @@ pub enum Undelivered {
 /// A provider that counts no nonces, reads only final state, and sends to one node at a time.
 pub fn connect(urls: impl IntoIterator<Item = Url>) -> DynProvider {
     let fallback = FallbackLayer::default().with_sequential_method("eth_sendRawTransaction");
-    let transport = fallback.layer(urls.into_iter().map(Http::new).collect());
+    let transport = fallback.layer(urls.into_iter().map(node).collect());
     ProviderBuilder::new()
         .disable_recommended_fillers()
         // `call` would read `pending`, which shows payments that may yet be refused.
         .with_default_block(BlockId::latest())
         .connect_client(RpcClient::builder().transport(transport, false))
         .erased()
+}
+
+/// `FallbackLayer` takes the first reply, which is often a bad node's. So a reply that says to ask
+/// another node counts as a failure to reach it.
+fn node(url: Url) -> BoxTransport {
+    let asks_for_another =
+        |it: &ErrorPayload| ASK_ANOTHER.contains(&it.code) || it.message.starts_with("in doubt");
+    let http = Http::new(url);
+    BoxTransport::new(service_fn(move |request: RequestPacket| -> TransportFut<'static> {
+        let replying = http.clone().call(request);
+        Box::pin(async move {
+            let reply = replying.await?;
+            let unclear = reply.iter_errors().find(|it| asks_for_another(it));
+            let failure = unclear.map(|it| TransportErrorKind::custom_str(&it.message));
+            failure.map_or(Ok(reply), Err)
+        })
+    }))
 }
 
 /// Takes the nonce from the node, since a refusal spends none and would leave a gap in alloy's count.
