@@ -588,19 +588,23 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A closing socket dropped its calls](bugs/a-closing-socket-dropped-its-calls.md)
 - [A confirmer was approved after its verifier had gone](bugs/a-confirmer-was-approved-unchecked.md)
 - [Traces omitted a constructor's self-destruct](bugs/a-constructors-self-destruct.md)
+- [A copied store paid an unseen attempt again](bugs/a-copied-store-paid-an-unseen-attempt-again.md)
 - [A cut-off rpc node served undone blocks after a forced recovery](bugs/a-cut-off-node-missed-a-recovery.md)
 - [A node that was cut off rejected sends by old rules](bugs/a-cut-off-node-rejected-by-old-rules.md) (overturned by: [a-batch-is-judged-in-order](a-batch-is-judged-in-order.md))
 - [The pending nonce missed a delegated wallet's creation](bugs/a-delegated-wallets-deferred-creation.md)
 - [A state diff hid a revoked delegation](bugs/a-diff-hid-a-revoked-delegation.md)
 - [A drain failed calls](bugs/a-drain-failed-calls.md)
 - [viem's watcher lost events behind a balancer](bugs/a-filter-behind-a-balancer.md)
+- [A filter skipped events after a WebSocket's close](bugs/a-filter-skipped-events-after-a-websockets-close.md)
 - [A front that lost its rpc nodes doubted a whole held request](bugs/a-front-doubted-a-whole-held-request.md)
 - [A front took back a status](bugs/a-front-took-back-a-status.md)
 - [A front took back `expired`](bugs/a-front-took-back-expired.md)
 - [A full log left gaps in a batch](bugs/a-full-log-left-gaps-in-a-batch.md) (overturned by: [a-batch-is-judged-in-order](a-batch-is-judged-in-order.md))
 - [A wallet that had just been funded was told that it had no funds](bugs/a-funded-wallet-had-insufficient-funds.md)
+- [A gateway's key locked wallets out of a private chain](bugs/a-gateways-key-locked-wallets-out.md)
 - [A client that read no replies kept the door full](bugs/a-hoarder-held-the-door.md)
 - [A lag took back the result of a transaction that had waited](bugs/a-lag-took-back-a-result.md)
+- [A lapse of rights spent a `Payer`'s IDs](bugs/a-lapse-of-rights-spent-a-payers-ids.md)
 - [A bank whose right had lapsed was told that final payments do not exist](bugs/a-lapsed-right-was-told-null.md)
 - [A later send of a batch changed why an earlier one was rejected](bugs/a-later-send-changed-an-earlier-rejection.md)
 - [An outage of the log ended a new subscription](bugs/a-log-outage-ended-a-subscription.md)
@@ -635,6 +639,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A stranger's heavy calls failed Hardhat Ignition's simulation](bugs/a-strangers-heavy-calls-failed-deployments.md)
 - [A test of resends raced the log](bugs/a-test-of-resends-raced-the-log.md)
 - [A trace lacked a delegation's refund](bugs/a-trace-lacked-a-delegations-refund.md)
+- [A watcher that began in an outage missed events](bugs/a-watcher-that-began-in-an-outage-missed-events.md)
 - [A node that raised an alarm died of SIGPIPE](bugs/an-alarmed-node-died-of-sigpipe.md)
 - [An election ended an edit after its `closesBy`](bugs/an-election-ended-an-edit-late.md)
 - [A call of a contract that a factory was about to make was estimated as a payment](bugs/an-estimate-for-a-factorys-contract.md)
@@ -645,6 +650,8 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [The pending state left out another sender's deferred payment](bugs/another-senders-deferred-payment.md)
 - [Do competing builders prolong an overload?](bugs/do-rivals-prolong-an-overload.md)
 - [An estimate gave a limit with which the transaction did something else](bugs/estimates-with-other-effects.md)
+- [ethers heard no events behind HAProxy](bugs/ethers-heard-no-events-behind-haproxy.md)
+- [ethers' signers lost their deadlines](bugs/ethers-signers-lost-their-deadlines.md)
 - [ethers threw for a payment that was made](bugs/ethers-threw-for-a-payment-that-was-made.md)
 - [A power cut lost filters](bugs/filters-and-power-cuts.md)
 - [Saved filters repeated logs on an old disk, and skipped them after a hang-up](bugs/filters-on-old-disks.md)
@@ -688,6 +695,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [Strangers' refusals hid a denied draw](bugs/strangers-hid-a-denied-draw.md)
 - [A node with a stuck disk hung queries, and turned sends away](bugs/stuck-node-hangs-and-says-busy.md)
 - [Subscriptions at a cut-off node stayed open and silent](bugs/subscriptions-at-a-cut-off-node.md)
+- [The recipe for alloy preferred a bad node](bugs/the-alloy-recipe-preferred-a-bad-node.md)
 - [The carry-over misread a lost history](bugs/the-carry-over-misread-a-lost-history.md)
 - [The check of order excused too much](bugs/the-check-of-order-excused-too-much.md)
 - [The checker dated a loss too early](bugs/the-checker-dated-a-loss-too-early.md) (overturned by: [published losses](excuses-that-excused-too-much.md), which replace this fix and its test)
@@ -708,6 +716,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [Two replacements at once swapped the lead back and forth](bugs/two-replacements-swapped-the-lead.md)
 - [Two revived tokens made a new one before the carry-over](bugs/two-revived-tokens-made-a-new-one.md)
 - [Upgrading from the real release 0.4.0](bugs/upgrading-from-the-real-0-4.md)
+- [viem called a lost payment a success](bugs/viem-called-a-lost-payment-a-success.md)
 - [viem called a refused payment a success](bugs/viem-called-a-refusal-a-success.md)
 - [web3.py estimated on a state that lacked the sender's last transactions](bugs/web3-estimates-at-latest.md)
 - [What the fixes of release 0.5 cost together](bugs/what-the-fixes-of-release-0-5-cost.md)
@@ -729,6 +738,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A restore undid the first approver, and so revived the banks' first tokens](bugs/a-restore-undid-the-first-approver.md)
 - [A return to its own payer broke a statement and the audit](bugs/a-return-to-its-own-payer.md)
 - [A rotation revived a leaked token](bugs/a-rotation-revived-a-leaked-token.md)
+- [A transfer of `5.000` moved five coins](bugs/a-transfer-of-5-000-moved-five.md)
 - [A replica that slept through a recovery paid another bank](bugs/a-woken-replica-paid-another-bank.md)
 - [An activation locked banks out without a word](bugs/an-activation-locked-banks-out.md)
 - [An interrupted `kestrel bank` showed no command ID](bugs/an-interrupted-change-showed-no-id.md)
@@ -814,7 +824,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [After a return to 0.1.0, every audit reported a fork](bugs/audit-fork-after-going-back.md)
 - [One frozen ledger replica cost the commands 30 s a call](bugs/commands-wait-for-frozen-replica.md)
 - [The documents disagreed in twenty places](bugs/documents-that-disagreed.md)
-- [Renewed keys were ignored, and two values misread, in silence](bugs/files-that-were-misread-in-silence.md)
+- [Renewed keys were ignored, and two values misread, in silence](bugs/files-that-were-misread-in-silence.md) (overturned by: [a-transfer-of-5-000-moved-five](bugs/a-transfer-of-5-000-moved-five.md), for the amounts of commands)
 - [`init` wrote deployments that were unsafe or of no use](bugs/init-accepts-unsafe-deployments.md)
 - [`init` misread values, and said false things of a running chain](bugs/init-misread-and-misled.md)
 - [`init` removed voters if the chain was bootstrapped from a copy of the folder](bugs/init-removed-voters.md)

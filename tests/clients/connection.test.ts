@@ -212,6 +212,15 @@ for (const [language, connect] of Object.entries(PACKAGES)) {
       assert.equal((await node.request("kestrel_getTransactionStatus", HASH)).status, "unknown");
     });
 
+    test("a stale head is given only if no node has a better one", async (t) => {
+      const [stale, fresh] = [
+        await serve(t, () => result("0x3", STALE)),
+        await serve(t, () => result("0x4")),
+      ];
+      assert.equal(await (await connect([stale, fresh], USUAL)).request("eth_blockNumber"), "0x4");
+      assert.equal(await (await connect([stale, stale], USUAL)).request("eth_blockNumber"), "0x3");
+    });
+
     test("a connection that accepts stale replies gives them", async (t) => {
       const node = await scripted(t, [result("0x0", STALE)], { acceptStale: true });
       assert.equal(await node.request("eth_getBalance"), "0x0");

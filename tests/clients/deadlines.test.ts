@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, describe, test } from "node:test";
-import { Wallet } from "ethers";
+import { NonceManager, Transaction, Wallet } from "ethers";
 import { Connection, acceptBefore } from "kestrel-client";
 import {
   KestrelProvider,
@@ -85,6 +85,16 @@ with patch("time.time", lambda: 1):
     async () => acceptBefore(1),
   ];
   for (const list of lists) assert.notDeepEqual(await list(), await list());
+});
+
+test("ethers' entries outlast a `NonceManager` and a change of provider", async () => {
+  const managed = signerWithDeadlines(new NonceManager(new Wallet(newKey(), provider)));
+  for (const signer of [managed, signerWithDeadlines(new Wallet(newKey())).connect(provider)]) {
+    const { accessList } = await signer.sendTransaction({ to: PAYEE });
+    assert.equal(accessList?.length, 2);
+    const object = Transaction.from({ to: PAYEE, value: 5n, chainId: 7447n, gasLimit: 21_000n });
+    assert.equal((await signer.populateTransaction(object)).value, 5n);
+  }
 });
 
 test("a library's own send has the entry, and keeps one that its caller gave", async (t) => {

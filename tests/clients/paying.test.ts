@@ -192,6 +192,15 @@ for (const library of ["viem", "web3"] as const) {
     assert.equal(await received(), 0);
   });
 
+  test(`${library}: a call that a private chain forbids for now spends no ID`, async (t) => {
+    const { pay, transfer } = await newWallet();
+    const url = await serve(t, (asked) =>
+      isFill(asked) ? failure(-32007, "no", { reason: "forbidden" }) : forward(net.url, asked),
+    );
+    assert.deepEqual(await pay(library, [transfer("a")], url), ["unknown"]);
+    assert.deepEqual(await pay(library, [transfer("a")]), ["paid"]);
+  });
+
   test(`${library}: a clock that is slow spends no ID`, async () => {
     const { pay, transfer, received } = await newWallet();
     const slow = { ...transfer("a"), acceptWithinMs: -PATIENCE_MS };
@@ -270,6 +279,25 @@ for (const library of ["viem", "web3"] as const) {
     assert.deepEqual(await pay(library, later), ["paid", "paid"]);
     const ends = await pay(library, [transfer("a"), ...later], net.url, `${store}-old`);
     assert.deepEqual([...ends, await received()], ["paid", "StoreIsBehind", "StoreIsBehind", 2]);
+  });
+
+  test(`${library}: a copy of the store pays nothing again whose nonce an unseen attempt takes`, async (t) => {
+    const { start, pay, transfer, received, store } = await newWallet();
+    cpSync(store, `${store}-copy`, { recursive: true });
+    let unseen: Asked | undefined;
+    const silent = await serve(t, (asked) =>
+      isSend(asked) ? ((unseen = asked), "hang") : forward(net.url, asked),
+    );
+    const old = start(library, [{ ...transfer("a"), acceptWithinMs: PATIENCE_MS }], silent);
+    await eventually("its send", () => unseen);
+    old.kill("SIGKILL");
+    const overtaking = await serve(t, async (asked) => {
+      if (isSend(asked))
+        await eventually("the payment", () => forward(net.url, unseen!).then(received));
+      return forward(net.url, asked);
+    });
+    const ends = await pay(library, [transfer("a")], overtaking, `${store}-copy`);
+    assert.deepEqual([...ends, await received()], ["unknown", 1]);
   });
 
   test(`${library}: an address with a wrong checksum, and data with no 0x, pay nothing`, async () => {

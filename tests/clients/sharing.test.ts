@@ -1,11 +1,11 @@
-// viem lets equal reads share one request, so an answer can be older than its call.
+// What the npm package must do that the Python one need not: guard viem's waits, and share signals.
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { test } from "node:test";
 import { promisify } from "node:util";
 import { kestrelTransport } from "kestrel-client/viem";
-import { createPublicClient, zeroHash } from "viem";
+import { createPublicClient, toHex, zeroAddress, zeroHash } from "viem";
 import { result, serve } from "./proxy.ts";
 
 test("the package's transport gives no read the answer to an earlier one", async (t) => {
@@ -19,6 +19,26 @@ test("the package's transport gives no read the answer to an earlier one", async
   const missing = "TransactionReceiptNotFoundError";
   assert.deepEqual(await Promise.all([read(), read()]), [missing, missing]);
   assert.equal(asked, 2);
+});
+
+test("viem's wait takes no other receipt for that of a payment which a recovery has lost", async (t) => {
+  const own = { hash: zeroHash, from: zeroAddress, to: zeroAddress, nonce: "0x0", value: "0x1" };
+  const other = { ...own, hash: `0x${"11".repeat(32)}` };
+  let [recovery, head] = [0, 0];
+  const url = await serve(t, ({ method, params }) => {
+    const answers: Record<string, unknown> = {
+      eth_blockNumber: toHex(++head),
+      eth_getTransactionByHash: recovery ? null : own,
+      eth_getBlockByNumber: { number: params[0], transactions: [other] },
+      eth_getTransactionReceipt:
+        params[0] === other.hash ? { status: "0x1", blockNumber: "0x1" } : null,
+    };
+    const reply = result(answers[method] ?? null, { "kestrel-recovery": `${recovery}` });
+    if (method === "eth_getTransactionByHash") recovery = 1;
+    return reply;
+  });
+  const client = createPublicClient({ transport: kestrelTransport(url), pollingInterval: 10 });
+  await assert.rejects(client.waitForTransactionReceipt({ hash: zeroHash }), /chain does not have/);
 });
 
 test("calls that share a signal leave nothing behind", async (t) => {

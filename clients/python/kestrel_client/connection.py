@@ -5,6 +5,7 @@ import secrets
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
+from itertools import count
 from typing import Any
 
 from kestrel_client.endpoints import Call, Endpoints
@@ -157,6 +158,10 @@ class Connection:
                 return self._filters.pop(str(first), None) is not None
             case "eth_uninstallFilter":
                 call = replace(call, is_once=True)
+            case "eth_blockNumber":
+                # A watcher that starts from it must not wait until an outage's blocks have passed.
+                stale, urls = count(1), len(self._endpoints.urls)
+                call = replace(call, may_be_stale=lambda head: bool(head) and next(stale) >= urls)
             case "eth_getHeaderByNumber" if first == "0x0":
                 # Block 0 is the same however stale the node is.
                 call = replace(call, may_be_stale=bool)

@@ -186,8 +186,6 @@ def fault_in(error: NodeError) -> Reason | None:
     """What a failed estimate shows to be wrong with the payment itself."""
     if error.code == Code.REVERTED:
         return "reverted"
-    if error.reason == "forbidden":
-        return error.reason
     if error.code != Code.FAILED or error.reason in PASSING:
         return None
     # Ethereum's words, which the API documents.

@@ -38,6 +38,11 @@ export class Connection {
     return this.#endpoints.urls;
   }
 
+  /** @internal The highest recovery number that it has seen. */
+  get recovery() {
+    return this.#endpoints.recovery;
+  }
+
   /**
    * Sends a transaction until it is accepted, by this call or before, and gives its hash. So it is
    * safe to repeat, after a crash too, if no other payment has these bytes: see `paymentId`.
@@ -119,6 +124,11 @@ export class Connection {
         return this.#filters.delete(first) || ask({ isOnce: true });
       case "eth_getTransactionReceipt":
         return ask({ mayBeStale: isReceipt });
+      // viem reads it before it makes a filter, which must not wait until an outage's blocks have passed.
+      case "eth_blockNumber": {
+        let stale = 0;
+        return ask({ mayBeStale: (head) => Boolean(head) && ++stale >= this.urls.length });
+      }
       // Block 0 is the same however stale the node is.
       case "eth_getHeaderByNumber":
         return ask({ mayBeStale: (header) => Boolean(header) && first === "0x0" });

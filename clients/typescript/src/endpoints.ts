@@ -125,6 +125,10 @@ export class Endpoints {
     }
   }
 
+  get recovery() {
+    return this.#recovery;
+  }
+
   async token(signal?: AbortSignal) {
     if (!this.#tokens) throw new TypeError("this connection has no `viewer` to sign a token");
     this.#chainId ??= Number((await this.ask({ method: CHAIN_ID, signal })).result);

@@ -13,9 +13,11 @@ import {
   Transaction,
   type TransactionReceipt,
   type TransactionReceiptParams,
+  type TransactionRequest,
   type TransactionResponse,
   type TransactionResponseParams,
   accessListify,
+  copyRequest,
   getBigInt,
   makeError,
 } from "ethers";
@@ -51,15 +53,21 @@ export const accountOf = (
 
 /** Changes the signer, so that each transaction that it populates or sends has an ID and `acceptBefore`. */
 export function withDeadlines<T extends Signer>(signer: T, withinMs = ACCEPT_WITHIN_MS): T {
-  const populate = signer.populateTransaction.bind(signer);
-  signer.populateTransaction = async (request) => {
+  const limited = (given: TransactionRequest): TransactionRequest => {
+    // The fields of a `Transaction` are getters, which a spread would lose.
+    const request = copyRequest(given);
     const own = accessListify(request.accessList ?? []);
     const { entries, gas } = missingEntries(own, request.type === 0, withinMs);
     const gasLimit = request.gasLimit && getBigInt(request.gasLimit) + gas;
     // With a `gasPrice` and no type, ethers would make it a legacy transaction.
     const type = request.type ?? (request.gasPrice == null ? undefined : 1);
-    return populate({ ...request, type, gasLimit, accessList: [...own, ...entries] });
+    return { ...request, type, gasLimit, accessList: [...own, ...entries] };
   };
+  const { populateTransaction, sendTransaction, connect } = signer;
+  signer.populateTransaction = async (it) => populateTransaction.call(signer, limited(it));
+  // A `NonceManager` has the signer that it wraps populate what it sends.
+  signer.sendTransaction = async (it) => sendTransaction.call(signer, limited(it));
+  signer.connect = (provider) => withDeadlines(connect.call(signer, provider), withinMs);
   return signer;
 }
 

@@ -203,7 +203,6 @@ const max = (...numbers: bigint[]) => numbers.reduce((a, b) => (a > b ? a : b));
 /** What a failed estimate shows to be wrong with the payment itself. */
 function faultIn({ code, reason, message }: NodeError): Reason | undefined {
   if (code === Code.reverted) return "reverted";
-  if (reason === "forbidden") return reason;
   if (code !== Code.failed || PASSING.has(reason)) return undefined;
   // Ethereum's words, which the API documents.
   const isShort = message.startsWith("insufficient funds");

@@ -6,10 +6,9 @@ import type { Answer, Call, Endpoints } from "./endpoints.ts";
 import { AlreadyAccepted, Code, type Hex, InDoubt, NoAnswer, NodeError } from "./errors.ts";
 import { POLL_MS, receiptOf } from "./outcomes.ts";
 import { LASTING } from "./reasons.ts";
+import { RecentHashes } from "./recent.ts";
 import { sleep, within } from "./waits.ts";
 
-/** How many hashes of each kind a connection remembers. */
-const REMEMBERED = 65_536;
 /** The node's default and its limit for the wait of a synchronous send. */
 const SYNC_MS = { usual: 8_000, longest: 55_000 };
 
@@ -27,21 +26,6 @@ export function hashOf(signed: unknown): Hex {
 const isOfACopy = ({ error }: Answer) =>
   error?.code === Code.doubtOrRepeat ||
   (error?.code === Code.rejected && error.reason === "refused");
-
-class RecentHashes {
-  /** Oldest first. */
-  readonly #hashes = new Set<Hex>();
-
-  has = (hash: Hex) => this.#hashes.has(hash);
-
-  /** Gives whether it is new. */
-  add(hash: Hex) {
-    if (this.has(hash)) return false;
-    this.#hashes.add(hash);
-    if (this.#hashes.size > REMEMBERED) this.#hashes.delete(this.#hashes.keys().next().value!);
-    return true;
-  }
-}
 
 export class Sends {
   readonly #reported = new RecentHashes();

@@ -11,7 +11,8 @@ import {
 } from "viem";
 import { type Connection, connectionTo } from "./connection.ts";
 import { ACCEPT_WITHIN_MS, missingEntries } from "./entries.ts";
-import { KestrelError, NodeError } from "./errors.ts";
+import { type Hex, KestrelError, NodeError, NotAccepted } from "./errors.ts";
+import { RecentHashes } from "./recent.ts";
 
 /**
  * A wallet client with all that this package adds: its transport, `acceptBefore` in each transaction
@@ -40,7 +41,8 @@ export function withDeadlines<T extends Chain>(chain: T, withinMs = ACCEPT_WITHI
     const added = { accessList: [...own, ...entries], gas: request.gas && request.gas + gas };
     return { ...request, ...added } as typeof request;
   };
-  return { ...chain, prepareTransactionRequest };
+  // Kestrel replaces nothing, so viem could only mistake another payment's receipt for this one's.
+  return { ...chain, prepareTransactionRequest, supportsTransactionReplacementDetection: false };
 }
 
 /**
@@ -51,9 +53,10 @@ export function kestrelTransport(
   target: Connection | string,
 ): Transport<"kestrel", { connection: Connection }> {
   const connection = connectionTo(target);
+  const ask = noticingLosses(connection);
   const request: Connection["request"] = async (body, options) => {
     try {
-      return await connection.request(body, options);
+      return await ask(body, options);
     } catch (error) {
       if (error instanceof NodeError) {
         throw new RpcRequestError({ body, error, url: new URL(connection.urls[0]).origin });
@@ -71,5 +74,24 @@ export function kestrelTransport(
     const unshared: EIP1193RequestFn = (body, options) =>
       transport.request(body, { ...options, dedupe: false });
     return { ...transport, request: unshared };
+  };
+}
+
+/**
+ * Once viem has seen a transaction, a `null` receipt makes it look for another with the same nonce, and
+ * return that one's. A recovery can lose the first for good, so its receipt is then an error.
+ */
+function noticingLosses(connection: Connection): Connection["request"] {
+  const seenUnder = new RecentHashes<number>();
+  return async (body, options) => {
+    const [before, result] = [connection.recovery, await connection.request(body, options)];
+    const hash = (body.params as Hex[] | undefined)?.[0] as Hex;
+    if (body.method === "eth_getTransactionByHash" && result) seenUnder.add(hash, before);
+    const mayBeLost = (seenUnder.get(hash) ?? Infinity) < connection.recovery;
+    if (body.method === "eth_getTransactionReceipt" && !result && mayBeLost) {
+      const status = { method: "kestrel_getTransactionStatus", params: [hash] };
+      if (!(await connection.request(status, options))) throw new NotAccepted(hash);
+    }
+    return result;
   };
 }
