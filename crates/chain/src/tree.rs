@@ -328,6 +328,24 @@ impl Chain {
         self.ledger.number > self.head.header.number
     }
 
+    /// Whether the first transaction that no committed block covers has had all the time to settle
+    /// that a new one would get.
+    ///
+    /// Refusing a transaction costs more than paying it, so such a backlog could grow faster than it
+    /// is refused. It is sure to end only if nothing is accepted behind it: the mark then passes all
+    /// of it, and a block that includes nothing is never late.
+    pub fn has_expired_backlog(&self) -> bool {
+        let Heartbeat { deadlines, time_ms, end, .. } = self.ledger;
+        let Some((deadlines, within_ms)) = deadlines.and_then(|it| Some((it, it.limit.within_ms?)))
+        else {
+            return false;
+        };
+        let from = end.clamp(self.head.manifest.end(), self.log_end());
+        let is_old = |step: &&Step| step.timestamp_ms().saturating_add(within_ms) < time_ms;
+        let first = self.steps_from(from).take_while(is_old).find_map(Step::tx);
+        first.is_some_and(|tx| deadlines.has_expired(tx.position, tx.timestamp_ms))
+    }
+
     /// The log from `from`, which is not before the head's end, as far as this node has it.
     pub fn steps_from(&self, from: Position) -> impl DoubleEndedIterator<Item = &Step> {
         self.window.steps_from(from)

@@ -36,6 +36,8 @@ pub struct Report {
     /// The rpc node has seen no commit since it started, and cannot tell that the chain moves.
     checking: bool,
     waiting_for: String,
+    /// The rpc nodes take no new send until a block has refused what has expired.
+    expired_backlog: bool,
     /// A restore from the archive would be refused, or leave a hole. `refusals` says why.
     unrestorable: bool,
     /// A group runs, and its leader does not answer. `refusals` says which.
@@ -75,6 +77,14 @@ struct Pipeline {
     #[serde(default)]
     checking: bool,
     waiting_for: String,
+    deadlines: Option<Deadlines>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Deadlines {
+    #[serde(default)]
+    expired_backlog: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -140,6 +150,7 @@ impl Report {
             leader_unseen: !unseen.is_empty(),
             stalled: pipeline.stalled || !cause.missing.is_empty(),
             checking: pipeline.checking,
+            expired_backlog: pipeline.deadlines.is_some_and(|it| it.expired_backlog),
             waiting_for: cause.waiting_for(&pipeline.waiting_for),
             unrestorable: !unarchived.is_empty()
                 || [
@@ -219,6 +230,12 @@ impl fmt::Display for Report {
             _ => "Running",
         };
         writeln!(f, "{verdict}, waiting for {}", self.waiting_for)?;
+        if self.expired_backlog {
+            writeln!(
+                f,
+                "Payments have expired, and no new one is taken until a block refuses them"
+            )?;
+        }
         write!(f, "{}", self.mandates)?;
         let leaders = self.nodes.iter().filter(|node| node.leads());
         leaders

@@ -58,6 +58,7 @@ const PENDING_TIMEOUT: Duration = Duration::from_millis(5);
 /// Looks at the history for sends whose nonce is spent. One worker's turn for each would cost more
 /// than the looks, and keep whole batches waiting. Those that do not fit here do take such turns.
 const SEARCHES: Shape = Shape { queue: 1_024, batch: 1_024, slots: 1 };
+const EXPIRED_BACKLOG: &str = "the chain has yet to refuse the transactions that have expired";
 
 pub struct Judge {
     parts: Parts,
@@ -136,12 +137,19 @@ impl Judge {
         cases: &mut [&mut Case],
         deadline: Instant,
     ) -> Vec<LetIn> {
-        match step {
+        let counted = match step {
             Step::Admit { is_crowded } => self.admit(cases, is_crowded).await,
             Step::AdmitAfresh | Step::Confirm => {
                 Box::pin(Afresh::new(self, request).decide(cases, deadline)).await
             }
+        };
+        if !self.parts.load.has_expired_backlog() {
+            return counted;
         }
+        for case in among(cases, |it| *it == Verdict::Passes) {
+            case.verdict = Verdict::Shed(Shed::NoRoom(EXPIRED_BACKLOG.into()));
+        }
+        Vec::new()
     }
 
     async fn admit(&self, cases: &mut [&mut Case], is_crowded: bool) -> Vec<LetIn> {

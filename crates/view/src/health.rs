@@ -12,6 +12,9 @@ use crate::read::live_block::BlockStage;
 /// Sends are held back when this many transactions are overdue. Below it a late builder or verifier
 /// costs time only: a 90 s outage at 1,500 transactions a second leaves 135,000.
 const OVERDUE_TRANSACTIONS: usize = 200_000;
+/// With deadlines, a wait for verifiers counts in time, once this many transactions share it. Fewer
+/// cost a verifier no time, so turning sends away would not shorten their wait.
+const LAGGING_TRANSACTIONS: u64 = 4_096;
 /// However short the block interval, a node that lags by less than this is not overloaded.
 const LEAST_LAG: Duration = Duration::from_secs(2);
 /// For how many block intervals execution may lag before admission closes altogether. On a node that
@@ -56,6 +59,10 @@ pub struct Reading {
     pub outage_records: u64,
     /// Whether execution waits for an entry of the hold list.
     pub awaits_holds: bool,
+    /// See [`kestrel_chain::Chain::has_expired_backlog`].
+    pub has_expired_backlog: bool,
+    /// The chain's time to settle, if it has one.
+    pub settle_within_ms: Option<u64>,
     /// Whether empty blocks are committing on time, and no transaction is open.
     pub is_idle: bool,
     /// How far the oldest block in flight has got.
@@ -118,7 +125,10 @@ impl Reading {
     }
 
     pub fn is_stalled(&self, params: &Params) -> bool {
-        !self.harrowgate_reachable || !self.log_reachable || self.stalled_for > stall_after(params)
+        !self.harrowgate_reachable
+            || !self.log_reachable
+            || self.has_expired_backlog
+            || self.stalled_for > stall_after(params)
     }
 
     /// The transactions that wait on late builders or verifiers.
@@ -136,7 +146,17 @@ impl Reading {
         if lag > long_block(params) * if has_read { PATIENT_BLOCKS } else { 2 } {
             return Some("this node is behind the log");
         }
-        (self.overdue(params).share() > 2.0).then_some("blocks are being finished too slowly")
+        let is_slow = self.overdue(params).share() > 2.0 || self.nears_a_miss(params);
+        is_slow.then_some("blocks are being finished too slowly")
+    }
+
+    /// Whether the verifiers' queue takes half of the slack. The other half is for the sends that
+    /// have been accepted already. The time since the last commit is left out, since a stall is no queue.
+    fn nears_a_miss(&self, params: &Params) -> bool {
+        let Some(within_ms) = self.settle_within_ms else { return false };
+        let slack = Duration::from_millis(within_ms.saturating_sub(params.floor_ms()));
+        self.proved_txs >= LAGGING_TRANSACTIONS
+            && self.proved_for.saturating_sub(self.stalled_for) > slack / 2
     }
 }
 
@@ -192,6 +212,23 @@ mod tests {
             reading.closure(&params, Duration::ZERO, true).is_some()
         };
         assert_eq!([399_000, 401_000].map(is_closed), [false, true]);
+    }
+
+    #[test]
+    fn with_deadlines_admission_closes_at_any_rate_once_verifiers_lag_by_half_of_the_slack() {
+        let floor_ms = kestrel_node::testing::empty_genesis().0.params.floor_ms();
+        let lagging = Reading {
+            settle_within_ms: Some(floor_ms + 12_000),
+            proved_txs: 10_000,
+            proved_for: Duration::from_secs(8),
+            stalled_for: Duration::from_secs(1),
+            ..healthy()
+        };
+        assert!(is_busy(lagging, 0));
+        assert!(!is_busy(Reading { proved_for: Duration::from_secs(6), ..lagging }, 0));
+        assert!(!is_busy(Reading { stalled_for: Duration::from_secs(8), ..lagging }, 0), "a stall");
+        assert!(!is_busy(Reading { proved_txs: 100, ..lagging }, 0), "distance, and no load");
+        assert!(!is_busy(Reading { settle_within_ms: None, ..lagging }, 0));
     }
 
     #[test]

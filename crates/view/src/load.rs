@@ -84,6 +84,11 @@ impl Load {
         }
     }
 
+    /// While it has, no new send is taken. Copies and rejections are still answered, so the gate stays open.
+    pub fn has_expired_backlog(&self) -> bool {
+        self.pipeline.lock().reading.has_expired_backlog
+    }
+
     pub fn note_shed(&self, distance: Duration, now: Instant) {
         let state = &mut *self.state.lock();
         (state.shed_at, state.distance) = (Some(now), distance);
@@ -91,7 +96,7 @@ impl Load {
 
     /// Whether admission is turning sends away, or would.
     pub fn is_busy(&self, now: Instant) -> bool {
-        self.room(now).is_err() || self.state.lock().is_shedding(now)
+        self.room(now).is_err() || self.has_expired_backlog() || self.state.lock().is_shedding(now)
     }
 
     pub fn is_strained(&self, now: Instant) -> bool {

@@ -71,12 +71,6 @@ impl Ends {
         }
         let next_cut_ms = (first_ms + 1).next_multiple_of(self.interval_ms);
         let mut end_ms = self.wanted_ms.max(next_cut_ms);
-        // An expired backlog gets a block of its own, which cannot be late however long it takes.
-        let expired_ms =
-            self.cutoff(0).map_or(0, |it| it.before_ms - it.before_ms % self.interval_ms);
-        if (next_cut_ms..end_ms).contains(&expired_ms) {
-            return Some(expired_ms);
-        }
         // Full blocks leave the timestamp ahead, and blocks of about a second would keep it there.
         let is_ahead = self.parent_timestamp * 1000 >= end_ms - self.interval_ms;
         let was_parent_full = first_ms < self.parent_end_ms;

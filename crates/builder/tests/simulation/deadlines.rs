@@ -135,6 +135,27 @@ pub fn run(seed: u64) -> BTreeSet<Seen> {
     } else {
         finish(&mut world);
     }
+    seen.extend(counted(&world));
+    seen
+}
+
+/// Under the usual limits a block nearly always misses before its holds can lapse. Here the limit is
+/// longer, and the provers are away for longer still.
+pub fn run_past_the_hold_time(seed: u64) -> BTreeSet<Seen> {
+    let mut world = World::new(seed, Shape { wallets: WALLETS + 2, ..Shape::drawn(seed) });
+    let within_ms = world.least_limit_ms() + 2 * world.shape.hold_ms;
+    assert!(world.set_limit(within_ms));
+    world.run_with_load(10_000);
+    let (away_ms, now_ms) = (within_ms + 5_000, world.now_ms);
+    let provers = world.nodes.iter_mut().filter(|node| node.name.starts_with("prover"));
+    provers.for_each(|prover| prover.until.paused_ms = now_ms + away_ms);
+    world.is_chaotic = true;
+    world.run_with_load(away_ms);
+    finish(&mut world);
+    counted(&world).collect()
+}
+
+fn counted(world: &World) -> impl Iterator<Item = Seen> + use<> {
     let (promises, deadlines) = (&world.promises, &world.promises.list.deadlines);
     let counts = [
         (Seen::Miss, deadlines.misses),
@@ -144,8 +165,7 @@ pub fn run(seed: u64) -> BTreeSet<Seen> {
         (Seen::KeptPlace, promises.count(Count::KeptPlaces)),
         (Seen::FullBlock, promises.count(Count::FullBlocks)),
     ];
-    seen.extend(counts.into_iter().filter_map(|(it, count)| (count > 0).then_some(it)));
-    seen
+    counts.into_iter().filter_map(|(it, count)| (count > 0).then_some(it))
 }
 
 /// Once faults have stopped and the clocks agree, the chain pays again.

@@ -111,7 +111,8 @@ fn seeds_keep_every_promise_while_the_operator_amends_the_rules() {
 #[test]
 fn seeds_make_nothing_final_past_its_deadline_and_pay_again_once_faults_stop() {
     let (runs, is_chosen) = run_seeds_or("0..30", deadlines::run);
-    let seen = std::collections::BTreeSet::from_iter(runs.into_iter().flatten());
+    let (longer, _) = run_seeds_or("0..4", deadlines::run_past_the_hold_time);
+    let seen = std::collections::BTreeSet::from_iter(runs.into_iter().chain(longer).flatten());
     assert!(seen.iter().eq(deadlines::Seen::VARIANTS) || is_chosen, "only {seen:?}");
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kestrel_builder::{Builder, Prover};
-use kestrel_chain::{Block, Chain, Decoded, Mode};
+use kestrel_chain::{Block, Chain, Decoded, Mode, Step};
 use kestrel_ledger::rules::SourceFeed;
 use kestrel_protocol::Position;
 use kestrel_protocol::jobs::Job;
@@ -51,6 +51,25 @@ pub struct Until {
     pub garbage_ms: u64,
 }
 
+/// What executing one transaction takes.
+#[derive(Clone, Copy)]
+pub struct Costs {
+    pub payment_ms: u64,
+    pub expiry_ms: u64,
+}
+
+impl Costs {
+    /// For what `chain` has executed since it was at `from`.
+    pub fn since(self, from: Position, chain: &Chain) -> u64 {
+        let (from, ledger) = (from.max(chain.head().end()), chain.ledger());
+        let cutoff_ms = ledger.deadlines.map_or(0, |it| it.cutoff(0, ledger.time_ms).before_ms);
+        let count = chain.executed_to().0.saturating_sub(from.0) as usize;
+        let txs = chain.steps_from(from).take(count).filter_map(Step::tx);
+        txs.map(|tx| if tx.timestamp_ms < cutoff_ms { self.expiry_ms } else { self.payment_ms })
+            .sum()
+    }
+}
+
 pub struct Node {
     pub name: String,
     /// `None` while it is dead.
@@ -64,6 +83,8 @@ pub struct Node {
     pub competes: bool,
     /// If set, it executes at most 2,048 records in a tick, so that undone work costs it time.
     pub takes_single_steps: bool,
+    /// If set, it takes single steps, and each keeps it busy for what it has executed.
+    pub costs: Option<Costs>,
     /// What its link adds to each message, and what a prover takes beyond the usual time.
     pub link_ms: u64,
     pub extra_proof_ms: u64,
@@ -89,6 +110,7 @@ impl Node {
             sources: SourceStream::default(),
             competes: false,
             takes_single_steps: false,
+            costs: None,
             link_ms: 0,
             extra_proof_ms: 0,
             extra_commit_ms: 0,

@@ -73,6 +73,11 @@ async fn send(net: &Devnet, tx: &SignedTx) {
     net.client.json_rpc.send_transaction(&net.client.cluster.rpc, tx.raw.clone()).await.unwrap();
 }
 
+/// No rpc node takes a send behind one that has expired. This one was on its way to the log already.
+async fn send_past_the_gate(net: &Devnet, tx: &SignedTx) {
+    append(&net.acting_as("rpc-2"), std::slice::from_ref(tx)).await;
+}
+
 #[track_caller]
 fn assert_expired(answer: Result<Value, RpcError>) {
     let error = answer.unwrap_err();
@@ -120,13 +125,13 @@ async fn wallets_hear_expired_while_every_verifier_builder_or_prover_is_paused()
         let (wallet, reference) = (Wallet::new(2 * round), B256::ZERO);
         let withdrawal = wallet.withdraw(0, reference, allocation, "bank-02", 1);
         let payment = Wallet::new(2 * round + 1).pay(0, NEVER_PAID, 1);
-        send(&net, &withdrawal).await;
         let held_send = json!([payment.raw, 55_000]);
         let answer = ask(&net, "front-1", "eth_sendRawTransactionSync", held_send).await;
         // A send that was repeated after a doubt is not held.
         if !answer.as_ref().is_err_and(|it| it.message.starts_with("already known")) {
             assert_expired(answer);
         }
+        send_past_the_gate(&net, &withdrawal).await;
 
         for (tx, node) in [(&withdrawal, "rpc-1"), (&payment, "front-1")] {
             let expired = until_status(&net, node, tx.hash, "expired").await;
@@ -153,6 +158,33 @@ async fn wallets_hear_expired_while_every_verifier_builder_or_prover_is_paused()
 }
 
 #[tokio::test]
+async fn no_new_send_is_taken_until_a_block_has_refused_what_has_expired() {
+    let net = Devnet::start(&["--settle-within", WITHIN, "--fronts", "1"]).await;
+    let (expired, new) = (expire_unsealed(&net, 0).await, Wallet::new(1).pay(0, NEVER_PAID, 1));
+    for node in ["rpc-1", "rpc-2"] {
+        let pipeline = async || ask(&net, node, "kestrel_getPipeline", json!([])).await.unwrap();
+        let sheds =
+            async || (pipeline().await["deadlines"]["expiredBacklog"] == true).then_some(());
+        eventually("an expired backlog", sheds).await;
+    }
+    for node in ["rpc-1", "front-1"] {
+        let url = net.node(node).url.as_ref().unwrap();
+        let is_shed = async || {
+            let answer =
+                net.client.json_rpc.ask::<Value>(url, SEND, json!([new.raw])).await.ok()?;
+            answer.unwrap_err().message.contains("yet to refuse").then_some(())
+        };
+        eventually("a send that is shed", is_shed).await;
+        assert_expired(ask(&net, node, SEND, json!([expired.raw])).await);
+    }
+    stalled_saying(net.home(), ".kestrel", "Payments have expired").await;
+
+    signal_all(&net, Role::Builder, Signal::SIGCONT);
+    assert_nothing_was_paid(&net).await;
+    assert_eq!(status(&net, "rpc-1", new.hash).await, Value::Null);
+}
+
+#[tokio::test]
 async fn a_withdrawal_id_is_not_expired_while_a_later_transaction_may_settle_it() {
     let net = Devnet::start(&["--settle-within", WITHIN]).await;
     let allocation = net.client.live_allocation(0, 1, coins(10)).await.unwrap();
@@ -161,7 +193,7 @@ async fn a_withdrawal_id_is_not_expired_while_a_later_transaction_may_settle_it(
     signal_all(&net, Role::Builder, Signal::SIGSTOP);
     send(&net, &early).await;
     until_status(&net, "rpc-1", early.hash, "expired").await;
-    send(&net, &fresh).await;
+    send_past_the_gate(&net, &fresh).await;
     let id = kestrel_protocol::gateway::withdrawal_id(7447, wallet.address, B256::ZERO);
     let leg = ask(&net, "rpc-1", "kestrel_getWithdrawalStatus", json!([id])).await.unwrap();
     assert_eq!(leg["transactionHash"], json!(fresh.hash), "{leg}");
@@ -393,7 +425,7 @@ async fn the_archive_alone_keeps_an_expiry_when_a_recovery_undoes_the_limit() {
 async fn expire_unsealed(net: &Devnet, wallet: u64) -> SignedTx {
     let tx = Wallet::new(wallet).pay(0, NEVER_PAID, 1);
     signal_all(net, Role::Builder, Signal::SIGSTOP);
-    send(net, &tx).await;
+    send_past_the_gate(net, &tx).await;
     until_status(net, "rpc-1", tx.hash, "expired").await;
     tx
 }
@@ -548,9 +580,11 @@ async fn a_forged_record_makes_nothing_expired() {
     // No verifier can say that it is forged.
     signal_all(&net, Role::Verifier, Signal::SIGSTOP);
     append_unchecked(&net, &[("rpc-2", PackedTxs::pack(&[forged]))]).await;
-    send(&net, &marker).await;
+    send_past_the_gate(&net, &marker).await;
     let passed = until_status(&net, "rpc-1", marker.hash, "expired").await;
     assert_eq!(status(&net, "rpc-1", true_one.hash).await, Value::Null);
+    // Under a longer limit, sends are taken again.
+    net.run(&["operator", "amend", "--settle-within", "1h"]).await.succeeded();
     send(&net, &true_one).await;
     let own = status(&net, "rpc-1", true_one.hash).await;
     assert!(number(&own["acceptedAt"]) > number(&passed["acceptedAt"]), "{own}");

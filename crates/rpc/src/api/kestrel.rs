@@ -10,7 +10,7 @@ use kestrel_rpc_types::{
     status::{Report, StatusReply},
 };
 use kestrel_view::{
-    health::stall_after,
+    health::{Reading, stall_after},
     load::Load,
     read::{
         blocks::Blocks,
@@ -118,15 +118,17 @@ pub fn pipeline(api: &Api) -> Value {
         "stalled": reading.is_stalled(&blocks.params()),
         "checking": finalized_ms.is_none() && (is_old || is_starting),
         "waitingFor": reading.waiting_for(),
-        "deadlines": view.deadlines.and_then(|(it, _)| deadlines(it)),
+        "deadlines": view.deadlines.and_then(|(it, _)| deadlines(it, &reading)),
     })
 }
 
-fn deadlines(Deadlines { limit, misses, left_ms, .. }: Deadlines) -> Option<Value> {
+fn deadlines(deadlines: Deadlines, reading: &Reading) -> Option<Value> {
+    let Deadlines { limit, misses, left_ms, .. } = deadlines;
     Some(json!({
         "settleWithinMs": U64::from(limit.within_ms?),
         "leftMs": left_ms.map(U64::from),
         "misses": U64::from(misses),
+        "expiredBacklog": reading.has_expired_backlog,
     }))
 }
 

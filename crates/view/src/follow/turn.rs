@@ -116,6 +116,8 @@ fn read_pending_block(chain: &Chain) -> Reading {
         unsealed_records: chain.log_end().0 - start.0,
         unsealed_cuts: cuts.take(2).count(),
         awaits_holds: chain.question().is_some() || chain.has_lost_blocks(),
+        has_expired_backlog: chain.has_expired_backlog(),
+        settle_within_ms: chain.ledger().deadlines.and_then(|it| it.limit.within_ms),
         ..Reading::default()
     }
 }

@@ -52,8 +52,11 @@ impl World {
         let (mut proved, mut renewal) = (None, None);
         let (mut seals, life) = (None, node.life);
         // A real node takes inputs between any two steps of its work.
-        let is_single = node.takes_single_steps || (self.is_chaotic && self.rng.random_bool(0.5));
+        let is_single = node.takes_single_steps
+            || node.costs.is_some()
+            || (self.is_chaotic && self.rng.random_bool(0.5));
         let most_steps = if is_single { 1 } else { usize::MAX };
+        let executed_to = node.chain().map(Chain::executed_to);
         let publish = |role, records| Message::Publish { from: index, role, records };
         match &mut node.process {
             Some(Process::Builder(builder)) => {
@@ -108,6 +111,9 @@ impl World {
                 renewal = prover.renewal(now_ms);
             }
             None => {}
+        }
+        if let (Some(costs), Some((from, chain))) = (node.costs, executed_to.zip(node.chain())) {
+            node.until.slow_ms = now_ms + costs.since(from, chain);
         }
         for event in events {
             if let Event::Finalized(block) = event {
