@@ -13,10 +13,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use kestrel_machine::runs::{Object, Run};
 use kestrel_net::blocking;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Remote,
@@ -35,14 +37,30 @@ pub struct RunFile {
     pub run: Run,
     file: File,
     path: PathBuf,
-    shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
     outline: OnceLock<Outline>,
     is_whole: AtomicBool,
     /// The offsets of the objects that this process has seen in the file, until that is whole.
     seen: Mutex<HashSet<u64>>,
     /// Many reads may lack one object, and only the first fetches it.
-    fetching: [tokio::sync::Mutex<()>; 64],
+    fetching: [Arc<tokio::sync::Mutex<()>>; 64],
     rebuilding: tokio::sync::Mutex<()>,
+}
+
+/// What a read does about a block that this disk lacks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Reach {
+    /// It fails at once, so its future never pends.
+    Disk,
+    /// It asks the other replicas for that block alone, and then fetches the whole object.
+    Blocks,
+    /// It fetches the whole object, which this disk then keeps.
+    Objects,
+}
+
+/// Ends a read whose reach is [`Reach::Disk`]. `None` if it needs more.
+pub(crate) fn at_once<T>(read: impl Future<Output = io::Result<T>>) -> Option<T> {
+    read.now_or_never().expect("only a fetch makes a read pend").ok()
 }
 
 pub(crate) fn is_object(object: Object, bytes: &[u8]) -> bool {
@@ -115,8 +133,22 @@ impl RunFile {
         self.shared.remote()
     }
 
+    /// Runs `work` on the threads that fetch, until its caller gives up. All that takes a turn runs
+    /// there, so a node whose own threads are stuck behind the applier cannot keep one from it.
+    pub(crate) async fn apart<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = io::Result<T>> + Send + 'static,
+    ) -> io::Result<T> {
+        let runtime = self.remote().map_or_else(|_| Handle::current(), Remote::runtime);
+        AbortOnDropHandle::new(runtime.spawn(work)).await?
+    }
+
     /// As [`Self::stored_object`], and one that nobody has is rebuilt from its parity.
     pub(crate) async fn object(self: &Arc<Self>, object: Object) -> io::Result<Bytes> {
+        self.apart(self.clone().stored_or_rebuilt(object)).await
+    }
+
+    async fn stored_or_rebuilt(self: Arc<Self>, object: Object) -> io::Result<Bytes> {
         let lost = match self.stored_object(object).await {
             Err(lost) if lost.kind() == io::ErrorKind::NotFound => lost,
             fetched => return fetched,
@@ -138,7 +170,17 @@ impl RunFile {
 
     /// From this disk if that has it whole. Otherwise it is fetched, and written there.
     pub(crate) async fn stored_object(self: &Arc<Self>, object: Object) -> io::Result<Bytes> {
-        let _turn = self.fetching[usize::from(object.hash[0]) % self.fetching.len()].lock().await;
+        let turn = self.fetching[usize::from(object.hash[0]) % self.fetching.len()].clone();
+        let this = self.clone();
+        self.apart(async move {
+            let turn = turn.lock_owned().await;
+            // A fetch that has begun outlasts its caller, or impatient ones would only ever begin it.
+            tokio::spawn(async move { (this.read_or_fetch(object).await, turn).0 }).await?
+        })
+        .await
+    }
+
+    async fn read_or_fetch(self: &Arc<Self>, object: Object) -> io::Result<Bytes> {
         let this = self.clone();
         if let Some(bytes) = blocking(move || this.read_object(object)).await {
             return Ok(bytes);
@@ -182,21 +224,25 @@ impl RunFile {
 
     /// It may block.
     pub(crate) fn outline(self: &Arc<Self>) -> io::Result<&Outline> {
+        if let Some(outline) = at_once(self.read_outline(Reach::Disk)) {
+            return Ok(outline);
+        }
+        let this = self.clone();
+        self.remote()?.wait(async move { this.read_outline(Reach::Blocks).await.map(drop) })?;
+        Ok(self.outline.wait())
+    }
+
+    pub(crate) async fn read_outline(self: &Arc<Self>, reach: Reach) -> io::Result<&Outline> {
         if let Some(outline) = self.outline.get() {
             return Ok(outline);
         }
-        let (this, Object { offset, len, .. }) = (self.clone(), self.run.outline);
-        let object = match self.read_object(self.run.outline) {
-            Some(object) => object,
-            None => self.remote()?.wait(async move {
-                let check = |bytes: Bytes| Some(bytes).filter(|it| is_object(this.run.outline, it));
-                match this.remote()?.block(this.run.id, (offset, len), check).await {
-                    Some(object) => Ok(object),
-                    None => this.object(this.run.outline).await,
-                }
-            })?,
+        let object = self.run.outline;
+        let check = move |bytes: Bytes| Some(bytes).filter(|it| is_object(object, it));
+        let bytes = match self.read_object(object) {
+            Some(bytes) => bytes,
+            None => self.fetch_range(object, (0, object.len), check, reach).boxed().await?,
         };
-        Ok(self.keep_outline(&object))
+        Ok(self.keep_outline(&bytes))
     }
 
     /// Whether what is in memory shows that this run lacks the key. If the filter's block is not in the
@@ -213,21 +259,46 @@ impl RunFile {
 
     /// A block's content. It may block.
     pub(crate) fn block(self: &Arc<Self>, span: ObjectRange) -> io::Result<Bytes> {
-        let (id, object) = (self.run.id, self.outline()?.objects[span.object as usize]);
-        let (offset, check) =
-            (object.offset + u64::from(span.offset), move |it| span.check(id, it));
-        if let Some(content) = self.read_at(offset, span.len).and_then(check) {
+        if let Some(content) = at_once(self.read_block(span, Reach::Disk)) {
             return Ok(content);
         }
         let this = self.clone();
-        self.remote()?.wait(async move {
-            if let Some(content) = this.remote()?.block(id, (offset, span.len), check).await {
-                return Ok(content);
-            }
-            let (object, start) = (this.object(object).await?, span.offset as usize);
-            let block = Bytes::copy_from_slice(&object[start..start + span.len as usize]);
-            Ok(check(block).expect("the object has its hash"))
-        })
+        self.remote()?.wait(async move { this.read_block(span, Reach::Blocks).await })
+    }
+
+    pub(crate) async fn read_block(
+        self: &Arc<Self>,
+        span: ObjectRange,
+        reach: Reach,
+    ) -> io::Result<Bytes> {
+        let object = self.read_outline(reach).await?.objects[span.object as usize];
+        let (id, offset) = (self.run.id, object.offset + u64::from(span.offset));
+        let check = move |bytes| span.check(id, bytes);
+        match self.read_at(offset, span.len).and_then(check) {
+            Some(content) => Ok(content),
+            None => self.fetch_range(object, (span.offset, span.len), check, reach).boxed().await,
+        }
+    }
+
+    /// What `check` makes of a part of an object that this disk lacks.
+    async fn fetch_range(
+        self: &Arc<Self>,
+        object: Object,
+        (start, len): (u32, u32),
+        check: impl Fn(Bytes) -> Option<Bytes> + Copy + Send,
+        reach: Reach,
+    ) -> io::Result<Bytes> {
+        if reach == Reach::Disk {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        let range = (object.offset + u64::from(start), len);
+        if reach == Reach::Blocks
+            && let Some(content) = self.remote()?.block(self.run.id, range, check).await
+        {
+            return Ok(content);
+        }
+        let part = &self.object(object).await?[start as usize..][..len as usize];
+        Ok(check(Bytes::copy_from_slice(part)).expect("the object has its hash"))
     }
 
     pub(crate) async fn fetch_filters(self: &Arc<Self>) -> io::Result<()> {

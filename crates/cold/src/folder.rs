@@ -6,6 +6,7 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock, Weak},
+    time::Instant,
 };
 
 use kestrel_machine::runs::Run;
@@ -23,6 +24,8 @@ const SPARE_BYTES: u64 = 128 << 20;
 #[derive(Default)]
 pub(crate) struct Shared {
     remote: OnceLock<Remote>,
+    /// Why the last fetch for a call failed, and when.
+    pub failure: Mutex<Option<(String, Instant)>>,
 }
 
 impl Shared {

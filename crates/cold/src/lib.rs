@@ -16,12 +16,14 @@
 //! | `parity` | rebuilds an object that the archive has lost |
 //! | `folder` | all the runs on this disk |
 //! | `tables` | hot and cold rows together |
+//! | `lookups` | reads that await what this disk lacks |
 //! | `upkeep` | what each replica does in the background |
 //!
 //! # Invariants
 //!
 //! - A row never changes. So it does not matter which run gives it, or that several do.
-//! - A row that cannot be read is never taken for an absent one. A replica's read waits for it.
+//! - A row that cannot be read is never taken for an absent one. The applier waits for it, and a call
+//!   awaits it with no thread. Fetches have threads of their own, which neither can take.
 //! - A replica deletes hot rows only under runs that it has whole, and goes on reading those until it
 //!   has their successors whole. So no read waits for the archive, except after a copy or a restore.
 //! - An object from elsewhere is checked against a hash that the group has recorded.
@@ -36,6 +38,7 @@ mod file;
 mod filter;
 mod folder;
 mod format;
+mod lookups;
 mod parity;
 mod reading;
 mod remote;
@@ -48,6 +51,7 @@ mod writer;
 pub use archived::find_loss;
 pub use file::RunFile;
 pub use folder::RunFolder;
+pub use lookups::{Lookups, read, read_off_thread};
 pub use remote::Remote;
 pub use tables::{ColdTables, Places};
 pub use upkeep::{Scrub, keep};

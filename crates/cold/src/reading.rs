@@ -1,4 +1,4 @@
-//! Finds and scans the rows of runs. All of it may block.
+//! Finds and scans the rows of runs. A scan may block.
 
 use std::{io, sync::Arc};
 
@@ -8,6 +8,7 @@ use kestrel_machine::decode;
 
 use crate::{
     RunFile,
+    file::{Reach, at_once},
     filter::KeyHash,
     format::{self, Part},
 };
@@ -20,15 +21,25 @@ impl RunFile {
     }
 
     /// The page that has this key, if any does.
-    fn page_for(self: &Arc<Self>, table: &str, key: &[u8]) -> io::Result<Option<Bytes>> {
-        let Some(part) = self.outline()?.part_for(table, key) else { return Ok(None) };
+    async fn page_for(
+        self: &Arc<Self>,
+        table: &str,
+        key: &[u8],
+        reach: Reach,
+    ) -> io::Result<Option<Bytes>> {
+        let Some(part) = self.read_outline(reach).await?.part_for(table, key) else {
+            return Ok(None);
+        };
         let hash = KeyHash::new(self.run.id, key);
-        if !hash.passes(&self.block(hash.span_in(part.filter))?) {
+        if !hash.passes(&self.read_block(hash.span_in(part.filter), reach).await?) {
             return Ok(None);
         }
-        let index = self.block(part.index)?;
+        let index = self.read_block(part.index, reach).await?;
         let page = format::rows(&index).find(|(last, _)| *last >= key);
-        page.map(|(_, span)| self.block(decode(span))).transpose()
+        match page.map(|(_, span)| decode(span)) {
+            Some(span) => self.read_block(span, reach).await.map(Some),
+            None => Ok(None),
+        }
     }
 
     /// It has a page and an index in memory at a time, and ends at its first error.
@@ -51,17 +62,29 @@ impl RunFile {
 /// Looks keys up in several runs. It keeps the last page that had one, which the next key is often in.
 pub struct Cursor<'a> {
     runs: &'a [Arc<RunFile>],
-    table: &'a str,
+    table: &'static str,
     /// What follows the last row that was found, in its page.
     rest: Bytes,
 }
 
 impl<'a> Cursor<'a> {
-    pub fn new(runs: &'a [Arc<RunFile>], table: &'a str) -> Self {
+    pub fn new(runs: &'a [Arc<RunFile>], table: &'static str) -> Self {
         Self { runs, table, rest: Bytes::new() }
     }
 
+    /// `None` unless this disk can tell.
+    pub fn get_here(&mut self, key: &[u8]) -> Option<Option<Bytes>> {
+        at_once(self.find(key, Reach::Disk))
+    }
+
+    /// It may block.
     pub fn get(&mut self, key: &[u8]) -> io::Result<Option<Bytes>> {
+        let (runs, table) = (self.runs, self.table);
+        let wait = || runs[0].remote()?.wait(fetch(runs.into(), table, key.into(), Reach::Blocks));
+        self.get_here(key).map_or_else(wait, Ok)
+    }
+
+    async fn find(&mut self, key: &[u8], reach: Reach) -> io::Result<Option<Bytes>> {
         if let Some(value) = self.find_in(self.rest.clone(), key) {
             return Ok(Some(value));
         }
@@ -70,7 +93,7 @@ impl<'a> Cursor<'a> {
         // The newest come first. One that cannot be read matters only if no other has the row.
         let mut absent = Ok(None);
         for run in Vec::from_iter(runs) {
-            match run.page_for(self.table, key).map(|page| self.find_in(page?, key)) {
+            match run.page_for(self.table, key, reach).await.map(|page| self.find_in(page?, key)) {
                 Ok(None) => {}
                 Err(error) => absent = Err(error),
                 found => return found,
@@ -86,6 +109,16 @@ impl<'a> Cursor<'a> {
             Bytes::copy_from_slice(value)
         })
     }
+}
+
+/// Looks a key up, and fetches what that needs.
+pub async fn fetch(
+    runs: Arc<[Arc<RunFile>]>,
+    table: &'static str,
+    key: Vec<u8>,
+    reach: Reach,
+) -> io::Result<Option<Bytes>> {
+    Cursor::new(&runs, table).find(&key, reach).await
 }
 
 /// The rows of them all, in order and once each. An error comes as soon as it is met.

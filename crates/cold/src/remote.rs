@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use kestrel_archive::Archive;
 use kestrel_machine::runs::Object;
-use kestrel_net::{Net, Peer, blocking};
+use kestrel_net::{Net, Peer, blocking, threads};
 use kestrel_node::Node;
 use kestrel_protocol::{Role, call};
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,7 @@ pub struct Remote {
     /// The group's part of it.
     archive: Option<Archive>,
     group: Option<(Net, Role)>,
+    /// Where fetches run. A replica's has threads of its own, which no read that waits can take.
     runtime: Handle,
 }
 
@@ -43,10 +44,11 @@ impl Remote {
     }
 
     /// For a replica, whose reads wait for as long as it takes. It also serves the other replicas.
-    pub fn join(node: &Node, folder: &Arc<RunFolder>) -> Result<(), kestrel_archive::Error> {
-        let archive = node.open_archive()?.map(|it| it.part(&node.role.to_string()).apart());
+    pub fn join(node: &Node, folder: &Arc<RunFolder>) -> io::Result<()> {
+        let archive = node.open_archive().map_err(io::Error::other)?;
+        let archive = archive.map(|it| it.part(&node.role.to_string()).apart());
         let group = Some((node.net.clone(), node.role));
-        folder.fetch_from(Self { archive, group, runtime: Handle::current() });
+        folder.fetch_from(Self { archive, group, runtime: threads::single("cold")? });
         let folder = Arc::downgrade(folder);
         node.net.handle(move |_, ReadRun { id, offset, len }| {
             let run = folder.upgrade().and_then(|it| it.find(id)).filter(|_| len <= MOST_BYTES);
@@ -55,6 +57,10 @@ impl Remote {
             }
         });
         Ok(())
+    }
+
+    pub(crate) fn runtime(&self) -> Handle {
+        self.runtime.clone()
     }
 
     pub(crate) fn is_patient(&self) -> bool {
@@ -119,7 +125,8 @@ impl Remote {
         Err(error)
     }
 
-    /// Runs `work` for a caller that cannot await it, on any thread.
+    /// Runs `work` for a caller that cannot await it, on any thread. Whoever answers a call uses
+    /// [`Lookups`](crate::Lookups) instead, since this thread is lost until the row comes.
     pub(crate) fn wait<T: Send + 'static>(
         &self,
         work: impl Future<Output = io::Result<T>> + Send + 'static,

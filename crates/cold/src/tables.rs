@@ -18,7 +18,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Remote, RunFile, RunFolder,
+    Remote, RunFile, RunFolder, lookups,
     reading::{Cursor, Rows, merged},
     remote::leaving_runtime,
 };
@@ -34,7 +34,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// This replica's own row: the runs under which it has deleted hot rows.
 const DROPPED_UNDER: &[u8] = b"#cold-runs";
 
-type Runs = Arc<[Arc<RunFile>]>;
+pub(crate) type Runs = Arc<[Arc<RunFile>]>;
 type StoredRows<'a> = Box<dyn Iterator<Item = Result<(Slice, Slice), kestrel_disk::Error>> + 'a>;
 
 /// The places of some tables in the store.
@@ -58,7 +58,7 @@ pub struct ColdTables {
     problem: Mutex<Option<String>>,
 }
 
-fn list_of(runs: &[Arc<RunFile>]) -> Vec<Run> {
+pub(crate) fn list_of(runs: &[Arc<RunFile>]) -> Vec<Run> {
     runs.iter().map(|file| file.run).collect()
 }
 
@@ -127,9 +127,15 @@ impl ColdTables {
         self.places.cold.iter().find(|(_, cold)| *cold == place).map(|(table, _)| table.0)
     }
 
-    /// A row that the store lacks. It may be newer than the caller's snapshot of that.
+    /// A row that the store lacks. It may be newer than the caller's snapshot of that. Outside an
+    /// [attempt](crate::Lookups::attempt), it waits for what this disk lacks.
     pub fn get(&self, table: usize, key: &[u8]) -> Option<Bytes> {
         let (name, mut has_waited) = (self.name(table)?, false);
+        if lookups::is_attempting() {
+            let runs = self.served();
+            let here = Cursor::new(&runs, name).get_here(key);
+            return here.unwrap_or_else(|| lookups::fetched(&runs, name, key));
+        }
         let is_patient = self.folder.shared.remote().is_ok_and(Remote::is_patient);
         while is_patient || self.problem.lock().is_none() {
             match Cursor::new(&self.served(), name).get(key) {

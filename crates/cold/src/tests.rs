@@ -192,6 +192,55 @@ async fn a_row_that_cannot_be_read_is_never_taken_for_an_absent_one() {
     }
 }
 
+impl World {
+    /// Rows that are in a run, and not hot.
+    fn old_rows(&self) -> impl Iterator<Item = (&(usize, Vec<u8>), &Vec<u8>)> {
+        let at = self.store.snapshot();
+        let is_old = move |table, key: &[u8]| self.store.get(&at, table, key).unwrap().is_none();
+        self.model.iter().filter(move |((table, key), _)| is_old(*table, key))
+    }
+}
+
+/// A read that kept the only thread would keep it from the fetch.
+#[test]
+fn any_number_of_reads_await_old_rows_with_no_thread() {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.max_blocking_threads(1).enable_all().build().unwrap().block_on(async {
+        let mut world = World::with_a_run().await;
+        world.lose_files();
+        let read = async |((table, key), value): (&(usize, Vec<u8>), &Vec<u8>)| {
+            let (cold, table, key) = (world.cold.clone(), *table, key.clone());
+            let read =
+                move || [key.clone(), [&key[..], b"new"].concat()].map(|it| cold.get(table, &it));
+            assert_eq!(
+                crate::read_off_thread(read).await.unwrap(),
+                [Some(value.clone().into()), None]
+            );
+        };
+        assert!(futures::future::join_all(world.old_rows().map(read)).await.len() > 1_000);
+    });
+}
+
+#[tokio::test]
+async fn a_read_that_awaits_a_row_fails_while_the_archive_is_away_and_harms_no_later_one() {
+    let mut world = World::with_a_run().await;
+    world.lose_files();
+    let ((table, key), value) = world.old_rows().next().unwrap();
+    let read = || crate::read(|| world.cold.get(*table, key));
+    world.set_away(true);
+    assert!(read().await.is_err());
+    world.set_away(false);
+    assert_eq!(read().await.unwrap(), Some(value.clone().into()));
+}
+
+#[tokio::test]
+async fn a_scan_that_stops_at_each_row_that_it_lacks_gets_them_all() {
+    let mut world = World::with_a_run().await;
+    world.lose_files();
+    let rows = || world.old_rows().map_while(|((table, key), _)| world.cold.get(*table, key));
+    assert_eq!(crate::read(|| rows().count()).await.unwrap(), world.old_rows().count());
+}
+
 fn is_parity(name: &str) -> bool {
     name.contains("parity")
 }

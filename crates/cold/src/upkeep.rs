@@ -14,6 +14,8 @@ use tokio_util::sync::CancellationToken;
 use crate::{ColdTables, RunFile};
 
 const POLL: Duration = Duration::from_secs(1);
+/// A call that needs a lost row is repeated within this time, if anything waits for it.
+const FAILURE_SHOWN: Duration = Duration::from_secs(15);
 /// A pass over the disk may take this long, as one over the store's files does at a few terabytes.
 const LONGEST_PASS: Duration = Duration::from_secs(3 * 24 * 3600);
 const SHORTEST_PASS: Duration = Duration::from_secs(60);
@@ -65,7 +67,9 @@ pub async fn keep(
     let report = async {
         loop {
             let cold = tables();
-            let waits = cold.problem().map(|why| format!("waits for old rows: {why}"));
+            let failure = cold.folder.shared.failure.lock().clone();
+            let failure = failure.filter(|(_, at)| at.elapsed() < FAILURE_SHOWN).map(|it| it.0);
+            let waits = cold.problem().or(failure).map(|why| format!("waits for old rows: {why}"));
             let fails = problems.iter().find_map(|problem| problem.lock().clone());
             let problem = waits.or(fails.map(|why| format!("cannot keep its old rows: {why}")));
             metrics::gauge!("kestrel_raft_cold_failing").set(u8::from(problem.is_some()));

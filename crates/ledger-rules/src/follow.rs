@@ -72,7 +72,8 @@ pub fn add_commits(
     let mut denials = 0;
     // Block 0 has no commit.
     for number in (follower.commit.max(1)..=update.heartbeat.number).take(MAX_COMMITS_PER_UPDATE) {
-        let commit = read_proposal(number, tables).expect("each commit is kept");
+        // Each commit is kept, but an old one may have yet to be fetched.
+        let Some(commit) = read_proposal(number, tables) else { break };
         denials += match &commit.manifest {
             kestrel_protocol::Manifest::V1(manifest) => manifest.denials.len(),
             kestrel_protocol::Manifest::V2(manifest) => manifest.denials.len(),

@@ -50,7 +50,8 @@ pub fn serve(net: &Net, replica: &Replica<Ledger>, reader: &Arc<Reader>, outages
         let (replica, reader) = (this.replica.clone(), history.clone());
         async move {
             replica.barrier().await?;
-            let found = blocking(move || reader.read_here(|it| read_settlement(id, it))).await;
+            let read = move || reader.read_here(|it| read_settlement(id, it));
+            let found = kestrel_cold::read_off_thread(read).await.map_err(unavailable)?;
             Ok(found.map(|found| found.settled_at_ms))
         }
     });
@@ -61,7 +62,7 @@ pub fn serve(net: &Net, replica: &Replica<Ledger>, reader: &Arc<Reader>, outages
             match reader.check_archived(first).await {
                 Ok(next) => Ok(Ok(next)),
                 Err(lost) if lost.is_loss() => Ok(Err(lost.to_string())),
-                Err(away) => Err(CallError::Unavailable(away.to_string())),
+                Err(away) => Err(unavailable(away)),
             }
         }
     });
@@ -71,7 +72,7 @@ pub fn serve(net: &Net, replica: &Replica<Ledger>, reader: &Arc<Reader>, outages
         async move {
             commit(&replica, &reader, submission).await.map_err(|failure| match failure {
                 NoVerdict::Group(error) => error.into(),
-                NoVerdict::Archive(error) => CallError::Unavailable(error.to_string()),
+                NoVerdict::Archive(error) => unavailable(error),
             })
         }
     });
@@ -84,7 +85,8 @@ pub fn serve(net: &Net, replica: &Replica<Ledger>, reader: &Arc<Reader>, outages
     let this = server.clone();
     net.handle(move |_: Caller, call: GetSettledIds| {
         let replica = this.replica.clone();
-        async move { Ok(blocking(move || read_settled_ids(call, &replica.view())).await) }
+        let read = move || read_settled_ids(call, &replica.view());
+        async move { kestrel_cold::read_off_thread(read).await.map_err(unavailable) }
     });
     let this = server.clone();
     net.handle(move |_: Caller, _: GetReview| this.clone().read(|ledger, _| ledger.review()));
@@ -97,6 +99,10 @@ pub fn serve(net: &Net, replica: &Replica<Ledger>, reader: &Arc<Reader>, outages
         this.clone().submit(Command::activate(version))
     });
     net.handle(move |_: Caller, call: CheckLegs| server.clone().check_legs(call));
+}
+
+pub fn unavailable(error: kestrel_archive::Error) -> CallError {
+    CallError::Unavailable(error.to_string())
 }
 
 #[derive(Clone)]
@@ -141,9 +147,11 @@ impl Server {
         if !self.replica.read(|ledger, _| ledger.skipped().reaches_back_to(signed.time_ms)) {
             self.outages.ask_others(&net, &self.replica).await;
         }
-        let is_lost = self.replica.read(|ledger, tables| {
+        let is_lost = |ledger: &Ledger, tables: &dyn ReadTables| {
             ledger.has_silently_lost(&signed, tables) || self.outages.contradict(&signed, ledger)
-        });
+        };
+        let is_lost =
+            kestrel_cold::read(|| self.replica.read(is_lost)).await.map_err(unavailable)?;
         if !is_lost || !blocking(is_own).await {
             return Ok(());
         }
@@ -198,7 +206,9 @@ impl Server {
         if legs.len() > most as usize {
             return Err(CallError::Invalid(format!("a transaction may make {most} legs")));
         }
-        self.read(|ledger, tables| ledger.check_legs(&legs, tables)).await
+        self.replica.barrier().await?;
+        let check = || self.replica.read(|ledger, tables| ledger.check_legs(&legs, tables));
+        kestrel_cold::read(check).await.map_err(unavailable)
     }
 }
 
@@ -219,10 +229,11 @@ pub async fn commit(
     let (header, submission) = (submission.header.clone(), Arc::new(submission));
     let examine = async || -> Result<_, NoVerdict> {
         let number = header.number;
-        let (next, params) = replica.read(|ledger, tables| {
+        let look = |ledger: &Ledger, tables: &dyn ReadTables| {
             let next = (!ledger.has_committed(&header, tables)).then(|| ledger.context());
             (next, ledger.params_to_examine(number, tables))
-        });
+        };
+        let (next, params) = kestrel_cold::read(|| replica.read(look)).await?;
         let context = match next {
             Some(context) => context,
             None => (reader.read(None, move |tables| read_context(number, tables)).await?)
@@ -236,7 +247,7 @@ pub async fn commit(
                 is_new.then(|| ledger.admit(examined, &submission.legs, tables)).transpose()
             })
         };
-        Ok(blocking(examine).await)
+        Ok(kestrel_cold::read_off_thread(examine).await?)
     };
     // The machine checks that the validation context still stands, so only a rejection needs the
     // newest one.

@@ -1,8 +1,9 @@
 //! Gets builders' calls to extend the hold list into the Raft log, in their order, and only once.
 
-use std::sync::Arc;
+use std::{ops::ControlFlow, sync::Arc};
 
 use futures::{FutureExt, TryStreamExt, future::BoxFuture};
+use kestrel_cold::Lookups;
 use kestrel_net::{CallError, Caller, Net, Replies, blocking};
 use kestrel_protocol::{
     Fork,
@@ -12,7 +13,10 @@ use kestrel_protocol::{
 use kestrel_raft::{Error, Replica};
 use tokio::sync::Mutex;
 
-use crate::rules::{Command, Ledger, extension_size, has_only_new_ids};
+use crate::{
+    calls::unavailable,
+    rules::{Command, Ledger, extension_size, has_only_new_ids},
+};
 
 /// To look up this many IDs takes less time than to hand them to another thread.
 const FEW_LEGS: usize = 32;
@@ -44,6 +48,34 @@ pub fn serve(net: &Net, replica: &Replica<Ledger>, turn: Arc<Mutex<()>>) {
             calls.and_then(move |it| this.clone().propose(caller.name.clone(), it, true));
         std::future::ready(Ok(proposed.try_buffered(CALLS_IN_FLIGHT)))
     });
+}
+
+/// A call whose legs' IDs are looked up here, so that the applier need not.
+struct Screening {
+    replica: Replica<Ledger>,
+    builder: Arc<str>,
+    next: ContinueHolds,
+    has_notices: bool,
+    lookups: Lookups,
+}
+
+impl Screening {
+    /// It comes back if it lacks an old row.
+    fn attempt(mut self) -> ControlFlow<Command, Self> {
+        let screened = self.replica.read(|ledger, _| ledger.screened());
+        let look = || has_only_new_ids(&self.next.call, &self.replica.view());
+        let Some(is_new) = self.lookups.attempt(look) else { return ControlFlow::Continue(self) };
+        let builder = self.builder.to_string();
+        let command = match self.has_notices {
+            true => Command::Continue { builder, call: Box::new(self.next.into()) },
+            false => Command::Extend { builder, call: self.next.call },
+        };
+        ControlFlow::Break(if is_new {
+            Command::Screened(screened, command.into())
+        } else {
+            command
+        })
+    }
 }
 
 impl Extender {
@@ -120,18 +152,24 @@ impl Extender {
     ) -> Proposed {
         let (replica, after) = (self.replica.clone(), next.call.after);
         let is_small = next.call.predictions.len() <= FEW_LEGS;
-        let screen = move || {
-            let screened = replica.read(|ledger, _| ledger.screened());
-            let (is_new, builder) =
-                (has_only_new_ids(&next.call, &replica.view()), builder.to_string());
-            let command = match has_notices {
-                true => Command::Continue { builder, call: Box::new(next.into()) },
-                false => Command::Extend { builder, call: next.call },
-            };
-            if is_new { Command::Screened(screened, command.into()) } else { command }
+        let mut screening = Screening {
+            replica: replica.clone(),
+            builder,
+            next,
+            has_notices,
+            lookups: Lookups::default(),
         };
-        let (replica, command) =
-            (self.replica.clone(), if is_small { screen() } else { blocking(screen).await });
+        let command = loop {
+            let screened =
+                if is_small { screening.attempt() } else { blocking(|| screening.attempt()).await };
+            screening = match screened {
+                ControlFlow::Break(command) => break command,
+                ControlFlow::Continue(again) => again,
+            };
+            if let Err(error) = screening.lookups.fetch().await {
+                return std::future::ready(Err(unavailable(error))).boxed();
+            }
+        };
         let mut proposed = async move {
             let reply = replica.submit(command.into()).await?;
             Ok(if has_notices {

@@ -20,6 +20,7 @@ use tokio::{
     time::{Instant, Interval, MissedTickBehavior, interval_at, sleep_until, timeout_at},
 };
 
+use crate::calls::unavailable;
 use crate::rules::{Ledger, MAX_ENTRIES_PER_UPDATE, SourceFeed, add_commits};
 use crate::service_keys::ServiceKeys;
 
@@ -165,11 +166,16 @@ impl Publisher {
         if let Some((update, key)) = small {
             return self.sign(position, update, &key);
         }
-        blocking(move || {
+        let read = kestrel_cold::read_off_thread(move || {
             let (update, key) = self.replica.read(|ledger, _| self.read(ledger, &position));
-            self.sign(position, add_commits(update, &position, &self.replica.view()), &key)
-        })
-        .await
+            let update = add_commits(update, &position, &self.replica.view());
+            let lacks_next =
+                update.commits.is_empty() && position.commit <= update.heartbeat.number;
+            (!lacks_next).then(|| self.sign(position, update, &key))
+        });
+        let failed =
+            |error| Shared { update: Err(unavailable(error)), next: position, has_more: false };
+        read.await.map_or_else(failed, |shared| shared.expect("each commit is kept"))
     }
 
     fn read(&self, ledger: &Ledger, position: &FollowLedger) -> (LedgerUpdate, SecretKey) {

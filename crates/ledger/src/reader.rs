@@ -2,7 +2,8 @@
 //!
 //! A read runs on the tables, and notes each row that has been dropped. Those are fetched, and it
 //! runs again. So no thread, view or turn on the disk is held while the archive is waited for. A
-//! read keeps its turn on the archive to its end, which bounds the fetched rows in memory.
+//! read keeps its turn on the archive to its end, which bounds the fetched rows in memory. The same
+//! goes for the rows of [runs](kestrel_cold) that this disk lacks.
 
 use std::{cell::RefCell, collections::BTreeMap, iter::Peekable, sync::Arc, time::Duration};
 
@@ -10,6 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indexmap::IndexMap;
 use kestrel_admission::{Budget, Permit, Request};
 use kestrel_archive::{Archive, Error};
+use kestrel_cold::Lookups;
 use kestrel_net::{Beat, blocking};
 use kestrel_protocol::Position;
 use kestrel_raft::{Bytes, ReadTables, Replica, Rows, Table, View};
@@ -122,7 +124,7 @@ where
     Row: Send + 'static,
     Fetching: Future<Output = Result<(Position, Row), Error>>,
 {
-    let mut state = (read, BTreeMap::new(), None::<Permit>);
+    let mut state = (read, BTreeMap::new(), None::<Permit>, Lookups::default());
     let mut _waiting = None;
     loop {
         let pause = turns.map(|(turns, _)| turns.beat.pause());
@@ -130,18 +132,18 @@ where
             Some((turns, request)) => Some(turns.disk.take_patiently(request, 1).await),
             None => None,
         };
-        let (answer, lacking);
-        (state, (answer, lacking)) = blocking(move || {
-            let (_turn, outcome) = (turn, state.0(&state.1));
+        let outcome;
+        (state, outcome) = blocking(move || {
+            let (_turn, outcome) = (turn, state.3.attempt(|| state.0(&state.1)));
             (state, outcome)
         })
         .await;
         drop(pause);
-        if lacking.is_empty() {
-            return Ok(answer);
-        }
-        drop(answer);
-        let (_, fetched, archive_turn) = &mut state;
+        let lacking = match outcome {
+            Some((answer, lacking)) if lacking.is_empty() => return Ok(answer),
+            outcome => outcome.map(|(_, lacking)| lacking).unwrap_or_default(),
+        };
+        let (_, fetched, archive_turn, lookups) = &mut state;
         let fetching = async {
             if let (Some((turns, request)), None) = (turns, &archive_turn) {
                 let crowded = |_| Error::Unavailable("too many reads wait for it".into());
@@ -150,6 +152,7 @@ where
                 *archive_turn = Some(turns.archive.take(request, 1).await.map_err(crowded)?);
             }
             let rows = async {
+                lookups.fetch().await?;
                 let rows = stream::iter(lacking).map(|(position, place)| fetch(position, place));
                 let mut rows = rows.buffer_unordered(ROWS_AT_ONCE);
                 while let Some((position, row)) = rows.try_next().await? {

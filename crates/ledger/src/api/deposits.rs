@@ -60,7 +60,8 @@ impl Api {
         if !matches!(found.payee, Payee::Bank(bank) if party == Party::Bank(bank)) {
             return Err(CommandError::Forbidden.into());
         }
-        let block = self.replica.read(|_, tables| read_proposal(found.block_number, tables));
+        let block = || read_proposal(found.block_number, &self.replica.view());
+        let block = kestrel_cold::read(block).await?;
         let block =
             (found.block_number, block.ok_or(CommandError::WithdrawalMissing)?.header.hash());
         let returned = Returned { withdrawal, reason, payer: found.owner };

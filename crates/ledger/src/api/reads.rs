@@ -89,8 +89,8 @@ impl Api {
                 json!({ "bars": ledger.bars().iter().map(views::bar).collect::<Vec<_>>() })
             }),
             Read::GetBalance => self.get_balance(party, fields),
-            Read::GetAllocation => self.get_allocation(party, false, fields),
-            Read::GetDeposit => self.get_allocation(party, true, fields),
+            Read::GetAllocation => self.get_allocation(party, false, fields).await,
+            Read::GetDeposit => self.get_allocation(party, true, fields).await,
             Read::GetWithdrawal => self.get_withdrawal(party, fields).await,
             Read::GetCommit => self.get_commit(fields).await,
             Read::GetUpdates => self.get_updates(party, fields).await,
@@ -139,10 +139,11 @@ impl Api {
         self.summary(fields, |ledger| views::balance(bank, ledger))
     }
 
-    fn get_allocation(&self, party: Party, deposit: bool, mut fields: Fields) -> Answer {
+    async fn get_allocation(&self, party: Party, deposit: bool, mut fields: Fields<'_>) -> Answer {
         let id = fields.hash("id")?;
         fields.finish()?;
-        let found = (self.replica.read(|ledger, tables| ledger.allocation(id, tables)))
+        let find = || self.replica.read(|ledger, tables| ledger.allocation(id, tables));
+        let found = (kestrel_cold::read(find).await?)
             .filter(|found| may_see(party, found.owner, found.payee))
             .filter(|found| (found.payee == Payee::Backing) == deposit)
             .ok_or(if deposit {

@@ -47,9 +47,13 @@ impl Api {
         pass: Option<NodeSignature>,
     ) -> Result<(), Error> {
         self.admit(Credential(write.token_hash), |party| party == write.party).await?;
-        let review = self.replica.read(|it, tables| {
-            (it.needs_review_pass(write, tables) && !write.is_repeat(tables)).then(|| it.recovery())
+        let review = kestrel_cold::read(|| {
+            self.replica.read(|it, tables| {
+                (it.needs_review_pass(write, tables) && !write.is_repeat(tables))
+                    .then(|| it.recovery())
+            })
         });
+        let review = review.await?;
         review.map_or(Ok(()), |it| self.verify_pass(it, Credential(write.token_hash), pass))
     }
 

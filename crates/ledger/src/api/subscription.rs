@@ -135,7 +135,8 @@ impl Subscription {
         );
         let reading = blocking(move || {
             let _turn = turn;
-            reader.read_here(|tables| recent.read(UPDATES_PER_NOTIFICATION, tables))
+            let read = || reader.read_here(|tables| recent.read(UPDATES_PER_NOTIFICATION, tables));
+            kestrel_cold::Lookups::default().attempt(read).unwrap_or_default()
         });
         reading.await
     }

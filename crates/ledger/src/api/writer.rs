@@ -3,6 +3,7 @@
 use std::{cell::LazyCell, sync::Arc, time::Duration};
 
 use kestrel_admission::{Budget, Request};
+use kestrel_cold::Lookups;
 use kestrel_net::{
     Beat,
     batcher::{Batcher, Shape},
@@ -75,8 +76,11 @@ impl Writer {
         let repeats = Batcher::spawn(shape, move |writes: Vec<Write>| {
             let reader = reader.clone();
             blocking(move || {
-                reader
-                    .read_here(|tables| writes.iter().map(|it| it.first_outcome(tables)).collect())
+                // What needs a fetch is left to its caller.
+                reader.read_here(|tables| {
+                    let here = |it: &Write| Lookups::default().attempt(|| it.first_outcome(tables));
+                    writes.iter().map(|write| here(write).flatten()).collect()
+                })
             })
         });
         let (passing, waiting) = (Passing::spawn(replica), Budget::new(WAITING_WRITES));
@@ -179,15 +183,20 @@ async fn answer(
     if !replica.status().borrow().in_touch {
         return replicate(replica, forced_s, writes, None).await;
     }
-    let (screened, over_share) =
-        replica.read(|ledger, _| (Some(ledger.screened()), over_share(ledger, &writes, most_open)));
-    let view = replica.view();
-    let at_once = |(write, is_over): (&Write, bool)| match write.is_repeat(&view) {
-        true => Some(Ok((Written::Repeated, false))),
-        false => is_over.then_some(Err(Error::OverShare)),
+    let screen = || {
+        let (screened, over_share) = replica
+            .read(|ledger, _| (Some(ledger.screened()), over_share(ledger, &writes, most_open)));
+        let view = replica.view();
+        let at_once = |(write, is_over): (&Write, bool)| match write.is_repeat(&view) {
+            true => Some(Ok((Written::Repeated, false))),
+            false => is_over.then_some(Err(Error::OverShare)),
+        };
+        (screened, Vec::from_iter(writes.iter().zip(over_share).map(at_once)))
     };
-    let known: Vec<_> = writes.iter().zip(over_share).map(at_once).collect();
-    drop(view);
+    let (screened, known) = match kestrel_cold::read(screen).await {
+        Ok(found) => found,
+        Err(error) => return writes.iter().map(|_| Err(error.clone().into())).collect(),
+    };
     let mut outcomes = known.iter();
     writes.retain(|_| outcomes.next().is_some_and(Option::is_none));
     let mut rest = if writes.is_empty() {

@@ -77,7 +77,7 @@ impl Api {
             Box::pin(self.check_activated(&write)).await?;
         }
         // Repeats are not rationed, so they must not cause uploads.
-        let is_new_act = write.is_privileged() && !write.is_repeat(&self.replica.view());
+        let is_new_act = write.is_privileged() && !self.is_repeat(&write).await?;
         let done = self.write(&write, forced_s).await;
         let has_ended_secret = match done {
             Ok(Done::Takeover(_, stage)) => stage == Stage::Settled || ends_own_token,
@@ -112,13 +112,19 @@ impl Api {
         Ok(())
     }
 
+    async fn is_repeat(&self, write: &Write) -> Result<bool, Error> {
+        Ok(kestrel_cold::read(|| write.is_repeat(&self.replica.view())).await?)
+    }
+
     /// A repeat passes, since it only fetches its first result.
     async fn check_activated(&self, write: &Write) -> Result<(), Error> {
-        let must_wait =
-            || self.replica.read(|it, tables| it.awaits_activation() && !write.is_repeat(tables));
-        if must_wait() {
+        let must_wait = async || {
+            let awaits = self.replica.read(|ledger, _| ledger.awaits_activation());
+            Ok::<_, Error>(awaits && !self.is_repeat(write).await?)
+        };
+        if must_wait().await? {
             self.replica.barrier().await?;
-            if must_wait() {
+            if must_wait().await? {
                 return Err(CommandError::NotActivated.into());
             }
         }

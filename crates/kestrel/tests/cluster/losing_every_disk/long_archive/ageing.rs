@@ -21,7 +21,10 @@ use alloy_sol_types::SolCall;
 use kestrel::wallet::address_of;
 use kestrel_cold::{RunFile, RunFolder};
 use kestrel_ledger::rules::{Ledger, ROOT};
-use kestrel_protocol::{Leg, LegKind, Reason, gateway, ledger::CheckLegs};
+use kestrel_protocol::{
+    Leg, LegKind, Reason, gateway,
+    ledger::{CheckLegs, GetSettledAt},
+};
 use kestrel_raft::{Bytes, Table, admin::add_rows, encode, runs};
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -180,6 +183,17 @@ impl Aged {
         }
     }
 
+    /// Asks each replica about a lost row, more often than it has threads, and gives each call up.
+    async fn ask_in_vain_about(&self, number: usize) {
+        const CALLS: usize = 1_000;
+        let call = GetSettledAt(old_id(self.net.client.cluster.chain_id, number));
+        let rpc = self.net.acting_as("rpc-1");
+        for peer in LEDGERS.map(|name| rpc.peer(name)) {
+            let calls = (0..CALLS).map(|_| peer.call(&call, Duration::from_secs(2)));
+            assert!(futures::future::join_all(calls).await.iter().all(Result::is_err));
+        }
+    }
+
     async fn detail(&self, replica: &str, key: &str) -> Option<Value> {
         self.net.client.node_status(self.net.node(replica)).await?.details.remove(key)
     }
@@ -300,6 +314,7 @@ async fn a_restored_ledger_settles_no_old_id_and_waits_for_one_that_it_cannot_re
     }
     let metrics = reqwest::get(format!("{}/metrics", aged.net.node("ledger-1").ops)).await;
     assert!(metrics.unwrap().text().await.unwrap().contains("kestrel_raft_cold_failing 1"));
+    aged.ask_in_vain_about(0).await;
     fs::write(path, whole).unwrap();
     assert_eq!(outcome(&aged.net.client, old).await.reason.as_deref(), Some("already_settled"));
     aged.check_withdrawals().await;
