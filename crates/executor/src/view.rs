@@ -143,8 +143,8 @@ impl View {
         Some(cells)
     }
 
-    /// What the layers from `first` on do.
-    fn changes(&self, first: usize) -> Changes {
+    /// What the layers from `first` on do, and the hashes of the code that they take back.
+    fn changes(&self, first: usize) -> (Changes, Vec<B256>) {
         let layers = &self.layers[first..];
         let mut accounts = Vec::with_capacity(layers.iter().map(|it| it.cells.len()).sum());
         let mut storage = AddressMap::<Vec<_>>::default();
@@ -163,8 +163,10 @@ impl View {
         let contracts = storage.into_iter();
         accounts.extend(contracts.map(|(at, slots)| (at, self.account(at).as_change(slots))));
         let code = B256Map::from_iter(layers.iter().flat_map(|layer| layer.code.lock().clone()));
+        let undone =
+            code.iter().filter_map(|(hash, (_, stands))| (!stands).then_some(*hash)).collect();
         let code = code.into_values().filter_map(|(code, stands)| stands.then_some(code));
-        Changes { accounts, code: code.collect() }
+        (Changes { accounts, code: code.collect() }, undone)
     }
 }
 
@@ -195,9 +197,11 @@ impl Unhashed {
     pub fn state(&self) -> &State {
         self.hashed.get_or_init(|| {
             let earlier = self.earlier.as_deref();
-            let changes = self.view.changes(earlier.map_or(0, |it| it.view.layers.len()));
+            let (changes, undone) = self.view.changes(earlier.map_or(0, |it| it.view.layers.len()));
             let base = earlier.map_or(&self.view.trie, Self::state);
-            rayon::scope(|_| base.apply(&changes))
+            let state = rayon::scope(|_| base.apply(&changes));
+            // It may have reached the trie while the state was hashed ahead.
+            if undone.is_empty() { state } else { state.without_code(&undone) }
         })
     }
 }

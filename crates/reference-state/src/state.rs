@@ -85,6 +85,13 @@ impl State {
         Self(Arc::new(Version { accounts, code: self.code_with(&changes.code) }))
     }
 
+    #[must_use]
+    pub fn without_code(&self, hashes: &[B256]) -> Self {
+        let code = Vec::from_iter(hashes.iter().filter_map(|hash| self.code(hash)));
+        let code = self.0.code.update(&by_key(&code, |code| (code, ())), |_, ()| None);
+        Self(Arc::new(Version { accounts: self.0.accounts.clone(), code }))
+    }
+
     pub(crate) fn code_with(&self, code: &[Bytes]) -> Trie<Bytes> {
         let code = by_key(code, |code| (code, code));
         // A copy, because a slice of some larger buffer would keep all of it alive.

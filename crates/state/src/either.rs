@@ -132,6 +132,13 @@ impl State {
         on_either!(self, it => it.apply(changes).into())
     }
 
+    /// Forgets code that no account has, since its deployment was taken back. No root covers code, but
+    /// an image has it all, and every node must write the same one.
+    #[must_use]
+    pub fn without_code(&self, hashes: &[B256]) -> Self {
+        on_either!(self, it => it.without_code(hashes).into())
+    }
+
     /// The same state, whose descendants never write the copy that it shares.
     #[must_use]
     pub fn aside(&self, side: Side) -> Self {

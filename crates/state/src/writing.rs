@@ -63,6 +63,13 @@ impl State {
     }
 
     #[must_use]
+    pub fn without_code(&self, hashes: &[B256]) -> Self {
+        let mut next = Version::clone(&self.0);
+        hashes.iter().for_each(|hash| drop(next.code.remove(hash)));
+        Self(Arc::new(next))
+    }
+
+    #[must_use]
     pub fn aside(&self, side: Side) -> Self {
         static OWNERS: AtomicU64 = AtomicU64::new(1);
         let mut same = Version::clone(&self.0);

@@ -181,6 +181,37 @@ fn it_does_so_too_when_many_records_share_a_timestamp() {
 }
 
 #[test]
+fn a_deployment_that_is_taken_back_after_hashing_leaves_nothing_in_the_states_image() {
+    let (wallet, mut log) = (testing::Wallet::new(0), Log::default());
+    let (_, genesis) = testing::genesis(testing::params(), &[wallet.address]);
+    // It deploys the byte 0x2a.
+    let input = alloy_primitives::hex!("602a5f5360015ff3").to_vec();
+    log.append(wallet.withdraw(0, Default::default(), Default::default(), "bank", 1));
+    log.append(wallet.sign(testing::unsigned(1, alloy_primitives::TxKind::Create, 0, input)));
+    log.cut(2_000);
+    let hold = |_, question: &Question| Some(hold_all(&genesis.params, question));
+    let deny = |index, question: &Question| match question {
+        Question::Legs { .. } => {
+            Some(Answer::Denied(Denial { leg: 0, reason: Reason::BankFrozen }))
+        }
+        _ => hold(index, question),
+    };
+    let (mut pending, steps) = (PendingBlock::new(genesis.clone()), Vec::from_iter(&log.steps));
+    pending.run(&steps, steps.len(), &mut { hold });
+    assert_eq!(pending.txs().len(), 2);
+    pending.hash_state_ahead();
+    pending.rewind(genesis.end());
+    pending.run(&steps, steps.len(), &mut { deny });
+
+    let image = |block: &kestrel_chain::Block| {
+        let mut bytes = Vec::new();
+        block.state.write_image(&mut bytes).map(|()| bytes).unwrap()
+    };
+    let expected = testing::serial_child(&genesis, &log.steps, &mut { deny });
+    assert!(expected.txs.is_empty() && image(&pending.seal()) == image(&expected));
+}
+
+#[test]
 fn a_large_block_has_the_same_roots_however_much_was_hashed_before_a_rewind() {
     let (mut traffic, mut log) = (Traffic::among(3_000), Log::default());
     let (_, genesis) = testing::genesis(testing::params(), &traffic.addresses);
