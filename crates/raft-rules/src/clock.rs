@@ -5,7 +5,7 @@
 //!
 //! - It *slews* toward the time that a majority of them have steadily shown, by at most 1%.
 //! - It is *set* from them when no replica has one, which is so only after they have all rebooted.
-//!   That step goes no further than the other group's time. If that group has none either,
+//!   If they nearly agree with the other group's time, the step goes to that. If that group has none either,
 //!   nothing on these machines can tell an outage from a leap, however short. So the step waits
 //!   until an *outside* clock agrees: the time sources', or an operator's. So does a step that the
 //!   other group contradicts. Only a new group takes its wall clocks as they are.
@@ -91,6 +91,8 @@ pub struct GroupClock {
     adjusted_ms: u64,
     /// The most that the offset of the other group's time can be.
     witness_ms: Option<i64>,
+    /// The least that it can be.
+    least_witness_ms: i64,
     is_founder: bool,
     operator: Option<Outside>,
     /// The time sources that answered when they were last asked.
@@ -110,6 +112,7 @@ impl GroupClock {
             walls,
             adjusted_ms: uptime_ms,
             witness_ms,
+            least_witness_ms: i64::MIN,
             is_founder: false,
             operator: None,
             sources: Vec::new(),
@@ -135,9 +138,11 @@ impl GroupClock {
         self.rejoined_ms.get_or_insert(uptime_ms);
     }
 
-    /// Takes a reading that a replica of the other group made after this uptime.
-    pub fn hear_witness(&mut self, reading: Reading, asked_ms: u64) {
+    /// Takes a reading that a replica of the other group made between these two uptimes.
+    pub fn hear_witness(&mut self, reading: Reading, [asked_ms, heard_ms]: [u64; 2]) {
         if reading.is_set {
+            let least_ms = reading.group_ms as i64 - heard_ms as i64;
+            self.least_witness_ms = self.least_witness_ms.max(least_ms);
             self.limit_step(reading.group_ms as i64 - asked_ms as i64);
         }
     }
@@ -245,7 +250,8 @@ impl GroupClock {
         }
         let is_reached = |witness_ms: &i64| offset_ms + SHORT_DOWNTIME_MS as i64 >= *witness_ms;
         if let Some(witness_ms) = self.witness_ms.filter(is_reached) {
-            return Some(offset_ms.min(witness_ms));
+            // A log that started behind Harrowgate would take that out of every payment's time to settle.
+            return Some(offset_ms.max(self.least_witness_ms).min(witness_ms));
         }
         let agreeing = self.sources.iter().filter(|it| it.confirms(offset_ms)).count();
         (2 * agreeing > self.sources.len()).then_some(offset_ms)

@@ -241,7 +241,7 @@ async fn until_set<M: Machine>(replica: &Replica<M>, net: &Net, role: Role, heal
     let ask = async |name: String| {
         let asked_ms = uptime_ms();
         if let Ok(reading) = net.peer(&name).call(&WitnessClock, ASK_LIMIT).await {
-            clock.state.lock().hear_witness(reading, asked_ms);
+            clock.state.lock().hear_witness(reading, [asked_ms, uptime_ms()]);
         }
     };
     while !clock.is_set() {

@@ -90,7 +90,7 @@ impl World {
     fn hear_true_witness(&mut self) {
         let reading = Reading { wall_ms: 0, group_ms: self.true_ms, is_set: true, leads: false };
         for Machine { clock, booted_ms, .. } in &mut self.machines {
-            clock.as_mut().unwrap().hear_witness(reading, self.true_ms - *booted_ms);
+            clock.as_mut().unwrap().hear_witness(reading, [self.true_ms - *booted_ms; 2]);
         }
     }
 
@@ -293,6 +293,14 @@ fn the_other_groups_time_tells_a_leap_from_an_outage() {
         world.run(STEADY_TO_SET_MS + 2 * STEP_MS);
         assert!(world.error_ms().unwrap().abs() < 50);
     }
+}
+
+#[test]
+fn wall_clocks_that_are_a_little_slow_give_the_other_groups_time() {
+    let mut world = after_downtime(60_000, &[-6_000; 5]);
+    world.hear_true_witness();
+    world.run(STEADY_TO_SET_MS + 2 * STEP_MS);
+    assert!(world.error_ms().unwrap().abs() < 50);
 }
 
 #[test]
