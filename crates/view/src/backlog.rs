@@ -10,6 +10,10 @@ use kestrel_rpc_types::limits::{BACKLOG_SHARE, OPEN_TX_BYTES, QUOTA_UNIT_BYTES};
 
 use crate::read::open::OpenTxs;
 
+/// What an open transaction may cost on a chain with deadlines, where one stall can expire them all.
+/// Its block then keeps its own copy of each node of the tombstones' maps that the refusal changed.
+const EXPIRING_TX_BYTES: u64 = 4 * OPEN_TX_BYTES;
+
 pub struct BacklogLimit {
     most_bytes: u64,
 }
@@ -23,8 +27,9 @@ impl BacklogLimit {
         Self { most_bytes }
     }
 
-    pub fn is_full(&self, open: &OpenTxs) -> bool {
-        open.count() as u64 * OPEN_TX_BYTES + open.extra_weight() * QUOTA_UNIT_BYTES as u64
+    pub fn is_full(&self, open: &OpenTxs, has_deadlines: bool) -> bool {
+        let each = if has_deadlines { EXPIRING_TX_BYTES } else { OPEN_TX_BYTES };
+        open.count() as u64 * each + open.extra_weight() * QUOTA_UNIT_BYTES as u64
             >= self.most_bytes
     }
 }
@@ -71,6 +76,22 @@ mod tests {
         assert!(
             (left / 4..=left / 2).contains(&BacklogLimit::new(&Settings::default()).most_bytes)
         );
+    }
+
+    #[test]
+    fn a_quarter_as_many_transactions_fit_if_they_can_expire() {
+        use kestrel_chain::testing::{Log, Wallet};
+        let (limit, wallet) = (BacklogLimit { most_bytes: 16 << 10 }, Wallet::new(0));
+        let fitting = |has_deadlines| {
+            let (open, mut log) = (OpenTxs::new(), Log::default());
+            (1..).find(|nonce| {
+                open.accept(
+                    [(&log.append(wallet.pay(*nonce, wallet.address, 1)), None)].into_iter(),
+                );
+                limit.is_full(&open, has_deadlines)
+            })
+        };
+        assert_eq!([false, true].map(fitting), [Some(8), Some(2)]);
     }
 
     #[test]

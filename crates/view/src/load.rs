@@ -73,7 +73,8 @@ impl Load {
 
     /// How many more transactions the chain can take without delay, or why it takes none at all.
     pub fn room(&self, now: Instant) -> Result<usize, &'static str> {
-        if self.backlog.is_full(&self.txs.open) {
+        let has_deadlines = self.pipeline.lock().reading.settle_within_ms.is_some();
+        if self.backlog.is_full(&self.txs.open, has_deadlines) {
             return Err("this node holds as many open transactions as fit in its memory");
         }
         let Strain { queues, closure } = self.strain(now);
