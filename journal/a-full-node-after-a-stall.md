@@ -2,6 +2,7 @@
 
 - **Topic:** Wallets and the public ports
 - **Summary:** After a minute without proofs, waiting stock wallets kept a one-core rpc node full for minutes. We saw late answers and no wrong one, but the checks never finished. It is not fixed.
+- **Overturned by:** [waiting-wallets-kept-a-node-full](bugs/waiting-wallets-kept-a-node-full.md), which has the cause and the fix
 
 **Problem.** A run of `stock-stall.toml` ended with 5,827 payments open, and so failed P4 and P8. Its rpc node has one core and no front, 3,000 stock wallets arrive each second, and no block is proved from the 8th second to the 68th. We repeated it once, on four shared cores, and read the node's counters meanwhile.
 

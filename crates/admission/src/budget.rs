@@ -8,6 +8,7 @@ mod accounts;
 mod allowance;
 
 use std::{
+    convert::identity,
     pin::pin,
     sync::{
         Arc,
@@ -113,22 +114,44 @@ impl Budget {
     /// Waits for the turn of its caller. [`Shape::longest_wait`] starts again whenever
     /// another call of its request gets a turn or a result, so that a batch does not starve itself.
     pub async fn take(&self, request: &Request, units: usize) -> Result<Permit, Busy> {
-        let permit = match self.take_if_free(request, units) {
-            Some(permit) => permit,
-            None => Box::pin(self.wait_in_line(request, units)).await?,
-        };
-        request.note_progress();
-        Ok(permit)
+        self.take_for(request, units, identity).await
     }
 
-    async fn wait_in_line(&self, request: &Request, units: usize) -> Result<Permit, Busy> {
-        let (start, mut taking) = (Instant::now(), pin!(self.take_patiently(request, units)));
+    /// As [`Self::take`], but whoever frees the turn gives it to `start` at once. A turn that waited for
+    /// its caller's task to be polled would be idle for as long as the request threads are behind, so
+    /// a few turns for short work would serve almost nobody just when many ask.
+    ///
+    /// `start` must not block. It may have run although the answer is [`Busy`].
+    pub async fn take_for<T: Send + 'static>(
+        &self,
+        request: &Request,
+        units: usize,
+        start: impl FnOnce(Permit) -> T + Send + 'static,
+    ) -> Result<T, Busy> {
+        let started = match self.take_if_free(request, units) {
+            Some(permit) => start(permit),
+            None => {
+                let taking = self.take_patiently_for(request, units, start);
+                Box::pin(self.wait_in_line(request, units, taking)).await?
+            }
+        };
+        request.note_progress();
+        Ok(started)
+    }
+
+    async fn wait_in_line<T>(
+        &self,
+        request: &Request,
+        units: usize,
+        taking: impl Future<Output = T>,
+    ) -> Result<T, Busy> {
+        let (start, mut taking) = (Instant::now(), pin!(taking));
         let (Shape { resource, longest_wait, .. }, mut since) = (self.accounts.lock().shape, start);
         let is_crowded = request.usage.was_turned_away(resource);
         let longest_wait = longest_wait.min(if is_crowded { CROWDED_WAIT } else { Duration::MAX });
         loop {
-            if let Ok(permit) = timeout_at(since + longest_wait, &mut taking).await {
-                return Ok(permit);
+            if let Ok(taken) = timeout_at(since + longest_wait, &mut taking).await {
+                return Ok(taken);
             }
             let latest = start + MOVING_LINE_WAIT.saturating_sub(longest_wait);
             let succeeded_at = self.accounts.lock().succeeded_at.map(|at| at.min(latest));
@@ -156,15 +179,27 @@ impl Budget {
 
     /// Waits for as long as it takes. The caller bounds how many do.
     pub async fn take_patiently(&self, caller: &Caller, units: usize) -> Permit {
+        self.take_patiently_for(caller, units, identity).await
+    }
+
+    /// The same, with a `start` as in [`Self::take_for`].
+    pub async fn take_patiently_for<T: Send + 'static>(
+        &self,
+        caller: &Caller,
+        units: usize,
+        start: impl FnOnce(Permit) -> T + Send + 'static,
+    ) -> T {
         if let Some(permit) = self.take_allowed(caller, units) {
-            return permit;
+            return start(permit);
         }
-        let (caller, (admit, admitted)) = (caller.clone(), oneshot::channel());
+        let (caller, (started, admitted)) = (caller.clone(), oneshot::channel());
         let place = {
             let mut accounts = self.accounts.lock();
             if let Some(is_reserved) = accounts.try_take(&caller, units) {
-                return self.permit(caller, units, is_reserved);
+                drop(accounts);
+                return start(self.permit(caller, units, is_reserved));
             }
+            let admit = Box::new(|permit| drop(started.send(start(permit))));
             let since = Instant::now();
             let place = accounts.join(Waiter { caller: caller.clone(), units, since, admit });
             self.admit_waiters(accounts);
@@ -246,7 +281,7 @@ impl Budget {
         // A permit that nobody takes is dropped here, and needs the lock.
         drop(accounts);
         for Waiter { caller, units, admit, .. } in admitted {
-            drop(admit.send(self.permit(caller, units, false)));
+            admit(self.permit(caller, units, false));
         }
     }
 }

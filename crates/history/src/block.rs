@@ -78,6 +78,31 @@ pub(crate) struct Tail {
 pub(crate) struct BlockKeys {
     pub tail: Tail,
     pub entries: Vec<Entry>,
+    /// Has the bit set that each key falls on. A search visits many blocks, and most need no more than this.
+    bits: Vec<u16>,
+}
+
+impl BlockKeys {
+    fn new(tail: Tail, entries: Vec<Entry>) -> Self {
+        let mut bits = vec![0; entries.len() + 1];
+        for entry in &entries {
+            let (word, bit) = bit_of(*entry, bits.len());
+            bits[word] |= bit;
+        }
+        Self { tail, entries, bits }
+    }
+
+    /// The first entry from `least` on, or `None` if it is sure to have another key.
+    pub fn ceiling(&self, least: Entry) -> Option<Entry> {
+        let (word, bit) = bit_of(least, self.bits.len());
+        let entries = (self.bits[word] & bit != 0).then_some(&self.entries)?;
+        entries.get(entries.partition_point(|entry| *entry < least)).copied()
+    }
+}
+
+fn bit_of(entry: Entry, words: usize) -> (usize, u16) {
+    let key = entry >> 64;
+    (((key * words as u128) >> 64) as usize, 1 << (key % 16))
 }
 
 /// A block that is ready to be stored.
@@ -124,7 +149,7 @@ impl Encoded {
         let tail = Tail { record, block_hash, timestamp, times, keys, unused: None };
         let bytes = postcard::to_stdvec(&tail)?;
         file.extend([&bytes[..], &(bytes.len() as u16).to_be_bytes(), &hash(&bytes)].concat());
-        Ok(Self { file, keys: BlockKeys { tail, entries } })
+        Ok(Self { file, keys: BlockKeys::new(tail, entries) })
     }
 }
 
@@ -146,7 +171,7 @@ impl Tail {
     /// Also checks the object, since a part is about to vouch for it.
     pub fn keys(self, storage: &Storage) -> Result<BlockKeys> {
         let read = read_local(&self.record.object(storage), &[self.record.whole, self.keys])?;
-        Ok(BlockKeys { tail: self, entries: read[1].chunks(KEY_BYTES).map(key_of).collect() })
+        Ok(BlockKeys::new(self, read[1].chunks(KEY_BYTES).map(key_of).collect()))
     }
 }
 

@@ -25,7 +25,10 @@ pub(crate) const FILE: &str = "catalog";
 /// Far more than the parts of any chain take.
 const MOST_BYTES: u64 = 16 << 20;
 /// The blocks whose keys stay in memory, for wallets that ask for a receipt as soon as there is one.
-const RECENT_BLOCKS: usize = 8;
+/// The end of a stall commits many at once, so there are up to the most, while they have so few entries.
+const LEAST_RECENT_BLOCKS: usize = 8;
+const MOST_RECENT_BLOCKS: usize = 128;
+const RECENT_ENTRIES: usize = 1 << 20;
 
 #[derive(Clone, Default)]
 pub(crate) struct Contents {
@@ -164,6 +167,16 @@ impl Contents {
         self.insert(part)
     }
 
+    fn forget_old_keys(&mut self) {
+        let mut entries = 0;
+        let fits = |block: &&Arc<BlockKeys>| {
+            entries += block.entries.len();
+            entries <= RECENT_ENTRIES
+        };
+        let kept = self.recent.iter().take_while(fits).count();
+        self.recent.truncate(kept.clamp(LEAST_RECENT_BLOCKS, MOST_RECENT_BLOCKS));
+    }
+
     fn close_gap(&mut self) {
         while self.contains(self.complete_below) {
             let part = self.part_with(self.complete_below);
@@ -208,7 +221,7 @@ impl History {
             contents.loose.insert(number, block.clone());
             let at = contents.recent.partition_point(|other| other.tail.record.number > number);
             contents.recent.insert(at, block);
-            contents.recent.truncate(RECENT_BLOCKS);
+            contents.forget_old_keys();
             Vec::new()
         })?;
         let first = number - number % FAN_OUT;

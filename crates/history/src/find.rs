@@ -3,9 +3,7 @@
 
 use futures::future::join_all;
 
-use crate::{
-    History, HistoryError, Key, Part, Place, Reach, block::BlockKeys, error::Result, keys::Entry,
-};
+use crate::{History, HistoryError, Key, Part, Place, Reach, error::Result, keys::Entry};
 
 /// What a reader makes of a place that the index suggests.
 pub enum Match<T> {
@@ -39,8 +37,12 @@ impl History {
         let contents = self.contents();
         let mut search = Search { key, check, best: None, is_settled: false, lacking: None };
         let least = key.least_entry();
-        for block in contents.recent.iter().chain(contents.loose.values()) {
+        let recent = contents.recent.iter().take_while(|it| it.tail.record.number >= since);
+        for block in recent.clone().chain(contents.loose.values()) {
             search.visit(Ok(block.ceiling(least)), |next| Ok(block.ceiling(next)));
+            if search.is_settled {
+                break;
+            }
         }
         let ceiling = |part: &Part, least, reach: Reach| {
             reach.wait(part.ceiling(&self.storage, least, reach))
@@ -48,8 +50,7 @@ impl History {
         let mut archived = Vec::new();
         // The last blocks have been searched in memory.
         let newest = contents.last().unwrap_or(0);
-        let is_recent = |number| contents.recent.iter().any(|it| it.tail.record.number == number);
-        let needs_parts = !(since..=newest).all(is_recent);
+        let needs_parts = !(since..=newest).rev().eq(recent.map(|it| it.tail.record.number));
         for part in contents.parts.iter().rev().filter(|it| needs_parts && it.blocks.end > since) {
             if search.is_settled {
                 break;
@@ -106,11 +107,5 @@ impl<T, E: From<HistoryError>, Check: FnMut(Place) -> Result<Match<T>, E>> Searc
             next = entry.checked_add(1).map_or(Ok(None), &ceiling);
         }
         Ok(())
-    }
-}
-
-impl BlockKeys {
-    fn ceiling(&self, least: Entry) -> Option<Entry> {
-        self.entries.get(self.entries.partition_point(|entry| *entry < least)).copied()
     }
 }

@@ -235,7 +235,8 @@ fn a_key_that_two_things_share_hides_neither() {
 fn memory_finds_the_last_blocks_and_rules_out_no_others() {
     let site = Site::new();
     let history = History::open(site.without_archive("a")).unwrap();
-    put(&history, 0..16);
+    // The end of a stall commits this many within seconds.
+    put(&history, 0..136);
     let find = |number| {
         let key = Key::tx(outcome(number, 0).hash);
         history.find(key, 0, Reach::Memory, |it| Ok::<_, HistoryError>(Match::Best(it.number)))
@@ -244,7 +245,7 @@ fn memory_finds_the_last_blocks_and_rules_out_no_others() {
     let since =
         |first| history.find(Key::tx(B256::ZERO), first, Reach::Memory, |_| Ok(Match::Yes(())));
     assert!(matches!((since(7), since(8)), (Err(HistoryError::OutOfReach), Ok(None))));
-    assert!([7, 99].iter().all(|number| matches!(find(*number), Err(HistoryError::OutOfReach))));
+    assert!([7, 999].iter().all(|number| matches!(find(*number), Err(HistoryError::OutOfReach))));
 }
 
 #[test]

@@ -11,7 +11,10 @@ use kestrel_rpc_types::{
     limits::READ_QUEUE_TIME,
 };
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::{
+    runtime::{Builder, Handle, Runtime},
+    task::JoinHandle,
+};
 
 use crate::read::reach;
 
@@ -51,12 +54,8 @@ impl Workers {
         request: &Request,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let turn = self
-            .0
-            .take(request, 1)
-            .await
-            .or(Err(Error::Busy("too many reads are waiting at this node")))?;
-        take_turn(turn, work).await
+        let running = self.0.take_for(request, 1, starting(work)).await;
+        ended(running.or(Err(Error::Busy("too many reads are waiting at this node")))?).await
     }
 
     /// Waits for as long as it takes. It is for subscriptions, whose number is bounded.
@@ -65,22 +64,23 @@ impl Workers {
         request: &Request,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        take_turn(self.0.take_patiently(request, 1).await, work).await
+        ended(self.0.take_patiently_for(request, 1, starting(work)).await).await
     }
 }
 
-/// The turn moves to the thread, so a client that hangs up does not free it early.
-async fn take_turn<T: Send + 'static>(
-    turn: Permit,
+/// The worker that ends one read starts the next. The turn moves to the thread, so a client that hangs
+/// up does not free it early.
+fn starting<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
-) -> Result<T> {
+) -> impl FnOnce(Permit) -> JoinHandle<Result<T>> + Send + 'static {
     let own = Handle::current();
-    let threads = if turn.is_light() { own.clone() } else { YIELDING.handle().clone() };
-    run_on(&threads, move || {
-        let _held = (turn, own.enter());
-        work()
-    })
-    .await
+    move |turn| {
+        let threads = if turn.is_light() { own.clone() } else { YIELDING.handle().clone() };
+        start_on(&threads, move || {
+            let _held = (turn, own.enter());
+            work()
+        })
+    }
 }
 
 /// Threads for the connections that read much. They yield to the machine's other work.
@@ -94,14 +94,45 @@ static YIELDING: LazyLock<Runtime> = LazyLock::new(|| {
 pub async fn off_thread<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    run_on(&Handle::current(), work).await
+    ended(start_on(&Handle::current(), work)).await
 }
 
-async fn run_on<T: Send + 'static>(
+fn start_on<T: Send + 'static>(
     threads: &Handle,
     work: impl FnOnce() -> Result<T> + Send + 'static,
-) -> Result<T> {
-    let done = threads.spawn_blocking(|| reach::with(Reach::Disk, work)).await;
+) -> JoinHandle<Result<T>> {
+    threads.spawn_blocking(|| reach::with(Reach::Disk, work))
+}
+
+async fn ended<T>(read: JoinHandle<Result<T>>) -> Result<T> {
+    let done = read.await;
     done.inspect_err(|panic| kestrel_rpc_types::causes::log(panic))
         .map_err(|_| Error::Unavailable("the read failed".into()))?
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use futures::{FutureExt, future::join_all};
+
+    use super::*;
+
+    /// After a stall, the request threads come back to a task only about once a second.
+    #[tokio::test]
+    async fn every_waiting_read_is_done_without_the_request_threads() {
+        const READS: usize = 1_000;
+        let (workers, request) = (Workers::new(), Request::default());
+        let held = Vec::from_iter(std::iter::from_fn(|| workers.0.take_if_free(&request, 1)));
+        let (done, ends) = mpsc::channel();
+        let read =
+            |done: mpsc::Sender<()>| workers.run(&request, move || Ok(done.send(()).is_ok()));
+        let mut reads = Vec::from_iter((0..READS).map(|_| read(done.clone()).boxed()));
+        assert!(reads.iter_mut().all(|read| read.now_or_never().is_none()));
+        drop(held);
+        for count in 0..READS {
+            assert!(ends.recv_timeout(Duration::from_secs(60)).is_ok(), "only {count} were done");
+        }
+        assert!(join_all(reads).await.into_iter().all(|it| it.is_ok_and(|was_sent| was_sent)));
+    }
 }

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use tokio::{sync::oneshot, time::Instant};
+use tokio::time::Instant;
 
 use super::{Permit, Shape, allowance::BudgetId};
 use crate::{Caller, Client, connections::Connection, usage::Usage};
@@ -36,7 +36,7 @@ pub struct Waiter {
     pub caller: Caller,
     pub units: usize,
     pub since: Instant,
-    pub admit: oneshot::Sender<Permit>,
+    pub admit: Box<dyn FnOnce(Permit) + Send>,
 }
 
 pub struct Accounts {
