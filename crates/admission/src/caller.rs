@@ -10,7 +10,7 @@ use http::HeaderMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::{Settings, connections::Connection, usage::Usage};
+use crate::{Resource, Settings, connections::Connection, usage::Usage};
 
 /// Rates of writes are told apart up to two to the power of this.
 pub(crate) const DOUBLINGS: f64 = 20.0;
@@ -62,6 +62,21 @@ impl Caller {
     /// That of its client, and that of its connection.
     pub(crate) fn usages(&self) -> [&Usage; 2] {
         [&self.usage, &self.connection.usage]
+    }
+
+    /// Notes that some of a request with so many writes was turned away.
+    pub fn note_shed(&self, units: usize) {
+        self.usages().iter().for_each(|usage| usage.note_turned_away(Resource::Writes, units));
+    }
+
+    /// Whether writes on its connection have lately been turned away.
+    pub fn is_connection_crowded(&self) -> bool {
+        self.connection.usage.was_turned_away(Resource::Writes)
+    }
+
+    /// The size of its client's last request that was turned away, if that was lately.
+    pub fn clients_shed_units(&self) -> Option<usize> {
+        self.usage.shed_units()
     }
 
     /// How many writes it has lately asked for, from 0 to 1 on a logarithmic scale.

@@ -9,6 +9,7 @@
 
 mod lane;
 mod rate;
+mod resends;
 mod shedding;
 mod shortfall;
 mod window;
@@ -24,10 +25,11 @@ use self::{
     shedding::{Shedding, Weight},
 };
 pub use self::{
+    resends::{Called, Resends},
     shedding::FAR_SMALLER,
     window::{Fill, Window},
 };
-use crate::{Caller, Resource};
+use crate::Caller;
 
 /// This many groups of a request get in together or not at all. A request is answered whole, so if
 /// each got a little in, all that are shed would wait for that, and their callers would send again.
@@ -145,9 +147,7 @@ impl Visit<'_> {
 
     /// Notes that some of this request was turned away. Returns the [distance](Ticket::note_service).
     pub fn note_shed(&self) -> Duration {
-        for usage in self.caller.usages() {
-            usage.note_turned_away(Resource::Writes, self.units);
-        }
+        self.caller.note_shed(self.units);
         let (mut state, now) = (self.gate.state.lock(), Instant::now());
         state.shedding.note(self.weight(now), now);
         state.service()
@@ -161,16 +161,6 @@ impl Visit<'_> {
 
     fn weight(&self, now: Instant) -> Weight {
         Weight { rank: self.caller.rank_in_writes(now), units: self.units }
-    }
-
-    /// Whether this request's connection has lately been turned away.
-    pub fn is_connection_crowded(&self) -> bool {
-        self.caller.connection.usage.was_turned_away(Resource::Writes)
-    }
-
-    /// The size of its client's last request that was turned away, if that was lately.
-    pub fn clients_shed_units(&self) -> Option<usize> {
-        self.caller.usage.shed_units()
     }
 }
 

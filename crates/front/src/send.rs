@@ -1,7 +1,7 @@
 //! `eth_sendRawTransaction`: from a wallet's bytes to a synced entry in the log.
 //!
 //! Sends that arrive together go in groups. A [`Gate`] lets in as many as the chain has room for, and
-//! the rest are shed for the cost of their hashes. A `batch` takes its groups through every step, and
+//! the rest are shed for the cost of their hashes. Many resends first wait in `line`. A `batch` takes its groups through every step, and
 //! keeps them in `order`. Each send is a `case`, whose verdict the steps refine. The
 //! `checker` recovers senders, the `judge` answers whatever depends on the chain's state, and
 //! `append` and `search` call the log.
@@ -14,6 +14,7 @@ mod append;
 mod batch;
 mod call_size;
 mod checker;
+mod line;
 mod order;
 mod pace;
 mod senders_head;
@@ -25,7 +26,7 @@ use std::{
 
 use alloy_primitives::Bytes;
 use futures::{StreamExt, stream};
-use kestrel_admission::{FAR_SMALLER, Gate, Request};
+use kestrel_admission::{FAR_SMALLER, Gate, Request, Resends};
 use kestrel_crypto::keccak_each;
 use kestrel_node::{Health, Node, data_dir::DataIdentity};
 use kestrel_protocol::{Role, TxHash};
@@ -38,7 +39,7 @@ use kestrel_rpc_types::{
 use tokio::time::timeout_at;
 
 use self::{
-    append::Appender, batch::Batch, checker::Checker, pace::RejectionPace,
+    append::Appender, batch::Batch, checker::Checker, line::Gaps, pace::RejectionPace,
     senders_head::SendersHead,
 };
 use crate::beginning::Newcomers;
@@ -56,6 +57,7 @@ pub struct Admission {
     data: DataIdentity,
     health: Health,
     gate: Gate,
+    resends: Resends,
     pub newcomers: Arc<Newcomers>,
     pub senders_head: SendersHead,
     pace: RejectionPace,
@@ -69,6 +71,7 @@ impl Admission {
             data: node.data.clone(),
             health: node.health.clone(),
             gate: Gate::new(SENDS),
+            resends: Resends::default(),
             newcomers: Newcomers::new(BEGINNING_TIME).into(),
             senders_head: SendersHead::new(backend.clone()),
             pace: RejectionPace::new(),
@@ -84,7 +87,7 @@ impl Admission {
         self.senders_head.note_send(request);
         let mut answers = if self.can_soon_judge(arrived).await
             && let began = Instant::now()
-            && let answers = self.send_in_groups(request, &raws, arrived).await
+            && let answers = self.send_in_line(request, &raws, arrived).await
             && self.can_vouch_for(began)
         {
             answers
@@ -133,15 +136,17 @@ impl Admission {
         request: &Request,
         raws: &[Bytes],
         arrived: Instant,
+        gaps: Gaps,
     ) -> Vec<Result<TxHash>> {
         let units = Vec::from_iter(raws.chunks(GROUP).map(units_of));
         let visit = &self.gate.arrive(request, units.iter().sum());
-        // A batch that is far smaller than the flood's is likely to be another user's at its address,
-        // and holds up few. So it still gets every answer.
-        let is_alike = |shed: usize| raws.len() > (shed / FAR_SMALLER).clamp(1, GROUP);
-        let is_crowded =
-            visit.is_connection_crowded() || visit.clients_shed_units().is_some_and(is_alike);
-        let (sheds_early, deadline) = (is_crowded || visit.may_follow_shed(), arrived + SEND_TIME);
+        let is_crowded = is_crowded(request, raws);
+        let sheds_early = match gaps {
+            Gaps::Unknown => is_crowded || visit.may_follow_shed(),
+            Gaps::Lasting => true,
+            Gaps::Closing => false,
+        };
+        let deadline = arrived + SEND_TIME;
         let batch = &Batch { admission: self, request, is_crowded, sheds_early, deadline };
         let tickets = stream::unfold(&units[..], |rest| async move {
             self.backend.room().ok().filter(|_| !rest.is_empty())?;
@@ -167,6 +172,13 @@ impl Admission {
         }
         answers
     }
+}
+
+/// Whether its caller has lately had sends shed. A batch that is far smaller than the flood's is likely
+/// to be another user's at its address, and holds up few. So it still gets every answer.
+fn is_crowded(request: &Request, raws: &[Bytes]) -> bool {
+    let is_alike = |shed: usize| raws.len() > (shed / FAR_SMALLER).clamp(1, GROUP);
+    request.is_connection_crowded() || request.clients_shed_units().is_some_and(is_alike)
 }
 
 fn all_in_doubt(raws: &[Bytes]) -> Vec<Result<TxHash>> {

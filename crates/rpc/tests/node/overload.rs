@@ -118,6 +118,37 @@ async fn a_small_batch_out_of_order_is_taken_beside_a_flood_of_large_ones_from_i
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_large_backlog_of_resends_goes_before_new_sends_and_is_taken_in_any_order() {
+    let (world, rpc) = World::start().await;
+    fall_behind(&world, &rpc, &alice().pay(0, PAYEE, 1)).await;
+    let wallet = alice();
+    let backlog = Vec::from_iter((1..=2_000).rev().map(|nonce| wallet.pay(nonce, PAYEE, 1)));
+    let says = |answer: &Result<Value, Value>, words| {
+        answer.as_ref().is_err_and(|error| error.to_string().contains(words))
+    };
+    let mut rounds_in_line = 0;
+    for amount in 1.. {
+        assert!(amount < 1_000, "new sends never wait for the backlog");
+        let new = bob().pay(0, PAYEE, amount);
+        let answers = send_batch(&rpc, &Vec::from_iter([&new].into_iter().chain(&backlog))).await;
+        rounds_in_line += usize::from(says(&answers[0], "older sends must come first"));
+        if rounds_in_line == 10 {
+            break;
+        }
+    }
+
+    world.stores().feed_stops_at = None;
+    until(async || {
+        let answers = send_batch(&rpc, &Vec::from_iter(&backlog)).await;
+        assert!(!answers.iter().any(|it| says(it, "earlier nonces must come first")));
+        backlog.iter().all(|tx| world.stores().has(tx.hash))
+    })
+    .await;
+    let new = bob().pay(0, PAYEE, 0);
+    assert_eq!(rpc.resend(&new).await, Ok(json!(new.hash)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn sends_that_wait_for_the_log_are_bounded_and_the_rest_of_a_batch_is_shed() {
     let (world, rpc) = World::start().await;
     // The log answers nothing, so each send keeps its room.

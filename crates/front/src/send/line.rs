@@ -1,0 +1,82 @@
+//! Puts the sends of a client that repeats a large backlog through its [line](kestrel_admission::Resends).
+
+use std::time::{Duration, Instant};
+
+use alloy_primitives::Bytes;
+use kestrel_admission::{Called, Request};
+use kestrel_crypto::keccak_each;
+use kestrel_protocol::TxHash;
+use kestrel_rpc_types::{
+    case::GROUP,
+    error::{Error, Result, Shed},
+};
+use tokio::time::sleep_until;
+
+use super::{Admission, is_crowded, units_of};
+
+const IN_LINE: &str = "this client's older sends must come first";
+/// Shedding a large backlog once a second can take most of a core. So a request with over a group of sends
+/// that must wait is answered only after this, which is before clients give up on it.
+const SLOW_ANSWER: Duration = Duration::from_millis(1_500);
+
+/// What is known of the nonces that are missing before a request's sends.
+#[derive(Clone, Copy)]
+pub enum Gaps {
+    Unknown,
+    /// They wait in the client's line, so a send that is taken behind one would only be refused.
+    Lasting,
+    /// The line has called them too, so they come with the client's next resends.
+    Closing,
+}
+
+impl Admission {
+    pub(super) async fn send_in_line(
+        &self,
+        request: &Request,
+        raws: &[Bytes],
+        arrived: Instant,
+    ) -> Vec<Result<TxHash>> {
+        let has_line = self.resends.has_line(request.client);
+        if has_line && is_crowded(request, raws) {
+            return Box::pin(self.send_oldest(request, raws, arrived)).await;
+        }
+        let gaps = if has_line { Gaps::Lasting } else { Gaps::Unknown };
+        let answers = self.send_in_groups(request, raws, arrived, gaps).await;
+        if has_shed(&answers) {
+            self.resends.note_shed(request.client, &keccak_each(raws), false);
+        }
+        answers
+    }
+
+    async fn send_oldest(
+        &self,
+        request: &Request,
+        raws: &[Bytes],
+        arrived: Instant,
+    ) -> Vec<Result<TxHash>> {
+        let hashes = keccak_each(raws);
+        let Called { sends, has_resend } = self.resends.call(request.client, &hashes);
+        let called = raws.iter().zip(&sends).filter(|(_, is_called)| **is_called);
+        let called = Vec::from_iter(called.map(|(raw, _)| raw.clone()));
+        let gaps = if has_resend { Gaps::Closing } else { Gaps::Lasting };
+        let answers = self.send_in_groups(request, &called, arrived, gaps).await;
+        let (is_full, waiting) = (has_shed(&answers), raws.len() - called.len());
+        if is_full || waiting > 0 {
+            request.note_shed(units_of(raws));
+            self.resends.note_shed(request.client, &hashes, is_full);
+        }
+        if waiting > GROUP {
+            sleep_until((arrived + SLOW_ANSWER).into()).await;
+        }
+        let mut answers = answers.into_iter();
+        let answer = |(hash, is_called): (TxHash, bool)| {
+            let waits = || Err(Error::Overloaded(hash, Shed::NoRoom(IN_LINE.into())));
+            is_called.then(|| answers.next()).flatten().unwrap_or_else(waits)
+        };
+        hashes.into_iter().zip(sends).map(answer).collect()
+    }
+}
+
+fn has_shed(answers: &[Result<TxHash>]) -> bool {
+    answers.iter().any(|answer| matches!(answer, Err(Error::Overloaded(..))))
+}

@@ -1,0 +1,50 @@
+# Resends in line
+
+- **Topic:** Wallets and the public ports
+- **Summary:** A client that repeats a large backlog has it taken in the order in which it was first shed, which needs no signature and follows the nonces.
+
+**Problem.** After an outage, [busy senders' resends never drained](bugs/resends-of-busy-senders-never-drained.md). The gate decides before any signature is checked, so it took a random part of the backlog, and nearly all of that stood behind a missing nonce.
+The useful rate was about the node's capacity, times the senders, over the backlog.
+
+| Option | Verdict |
+| --- | --- |
+| Have clients repeat each wallet's lowest nonce first, with a growing pause | It is good advice, and the API gives it. But the node would still fall to any client that does as the error says. |
+| Accept sends behind a missing nonce | The chain queues them for 30 s. With a twentieth of the backlog taken each second, most gaps outlast that, and the payments are refused. |
+| Keep checked sends, and append each when its turn comes | Its caller has been told that the call added nothing, and another node may since have rejected it. |
+| Remember each checked send's sender and nonce | A send is then checked once. But the whole backlog must be checked before much can flow, and a front does not know the nonces. |
+| One line for all clients | A flood of old sends would keep everybody else's waiting. |
+| **A line for each client, by the time at which each send was first shed** | Chosen. Wallets send in the order of their nonces, and the hash is computed for the answer anyway. |
+
+Only the last was built. The others were argued.
+
+## How it works
+
+The node notes when it first shed each hash. A client whose shed requests carry 1,000 resends a second gets a *bar*, and only sends that were first shed before it reach the gate.
+The bar stands still for 250 ms after the gate has shed such a send. It then moves at twice the speed of time, and that doubles each second.
+
+The sends before the bar still come in any order, so they are taken even behind a missing nonce, which is on its way too. The chain's queue sorts them within seconds.
+
+A first design counted the waiting sends by age, to call exactly as many as fit. But the node never hears of a send that another node took, or that its wallet gave up, so the counts would have been wrong. The gate's own answer needs no counts.
+
+## Figures
+
+1,000 wallets paid 2,500 a second through an rpc node with one core, and repeated each shed send after 1 s. Each row is one run of a release build on a shared and very busy machine, with the generator unchanged.
+
+| The log was away | Build | Backlog | Paid a second, in each 20 s after that | Drained |
+| --- | --- | --- | --- | --- |
+| 40 s | Before | 100,000 | 72; 41; 17 | Never |
+| | The line alone | 102,000 | 6,615; 2,734; 2,521 | In about 20 s |
+| | With slow answers | 102,000 | 6,584; 2,543; 2,524 | Within 20 s |
+| 90 s | The line alone | 228,000 | 3,388; 4,690; 8,334 | In about 60 s |
+| | With slow answers | 227,000 | 9,247; 4,671; 2,511 | Within 40 s |
+
+Shedding a send takes about 4 µs, so 230,000 resends a second take most of a core, whatever their order. That is why a request with many sends that must wait is answered after 1.5 s. It more than halves the resends of a client with a fixed pause.
+
+About a tenth of each backlog was refused while it drained. We did not read the reasons. The load has bad legs, and each takes its sender's queued transactions with it, of which a busy sender then has thousands.
+
+## What is left
+
+- A resend can pass a newer send that stands before it in its batch. A batch that is sent again as it was keeps its order, since all of its sends get one time.
+- A client that never lengthens its pause can still fill a node with resends alone. By arithmetic that takes a backlog of about 500,000 for each core.
+- A node that did not see the first sends, as after its own restart, knows only the order of the first resends.
+- A client with under 1,000 resends a second has no line.
