@@ -200,7 +200,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | [a-connection-without-buffers](a-connection-without-buffers.md) | Read small, plain requests without hyper, and give it the connection at the first that is not. |  |
 | [a-crowd-of-stock-wallets](a-crowd-of-stock-wallets.md) | New connections, and the calls that begin a payment, reach the request threads a few at a time. | Its figures for an overload: [a-bench-that-flattered](a-bench-that-flattered.md) |
 | [a-fence-without-a-clock](a-fence-without-a-clock.md) | A rejection commits a mark and then a barrier, which voids abandoned appends. | Its pause and spacing: [rejections-in-one-commit](rejections-in-one-commit.md) |
-| [a-full-node-after-a-stall](a-full-node-after-a-stall.md) | After a minute without proofs, waiting stock wallets kept a one-core rpc node full for minutes. We saw late answers and no wrong one, but the checks never finished. It is not fixed. |  |
+| [a-full-node-after-a-stall](a-full-node-after-a-stall.md) | After a minute without proofs, waiting stock wallets kept a one-core rpc node full for minutes. We saw late answers and no wrong one, but the checks never finished. It is not fixed. | [waiting-wallets-kept-a-node-full](bugs/waiting-wallets-kept-a-node-full.md), which has the cause and the fix |
 | [a-gate-steered-by-delay](a-gate-steered-by-delay.md) | Shed a send for the cost of its hash, when the time to append or to execute would be too long. Light callers pass a full gate. |  |
 | [a-header-for-web3](a-header-for-web3.md) | Leave the latest block's hashes out only at a URL that asks for it. | [wallets-beside-large-blocks](wallets-beside-large-blocks.md) |
 | [a-lost-site-and-a-sudden-load](a-lost-site-and-a-sudden-load.md) | The election after a lost site took under a second, and replication to the distant voter took the rest. The gate excuses no pause at the start of a load. Neither was changed. |  |
@@ -218,6 +218,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | [equal-payments](equal-payments.md) | A repeat gets `already known` at any age, and only a client that keeps resending gets the hash. |  |
 | [errors-that-clients-recognise](errors-that-clients-recognise.md) | Keep the codes, and use the words that stock clients match. |  |
 | [estimates-that-hold](estimates-that-hold.md) | An estimate applies the chain's own rules, and covers inner calls and the next block. | What it compares: [estimates-with-other-effects](bugs/estimates-with-other-effects.md) |
+| [expired-backlogs](expired-backlogs.md) | No rule for cut-offs can catch up while an expiry costs twice a payment, so rpc nodes take no send behind an expired backlog. |  |
 | [filters-for-a-null](filters-for-a-null.md) | A filter on the node's disk spares nearly every `null` the archive. |  |
 | [first-outcomes](first-outcomes.md) | An rpc node reports only a hash's first outcome, with no index in the log. | When it looks a hash up: [history-in-files](history-in-files.md) |
 | [following-on-an-rpc-node](following-on-an-rpc-node.md) | Open transactions lie in log order, are checked only on demand, and reach the history through several threads. |  |
@@ -244,6 +245,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | [rejections-in-one-commit](rejections-in-one-commit.md) | The fence pauses only while appends are being voided, and the leader earns its rounds. |  |
 | [repeated-sends](repeated-sends.md) | A quick repeat of a send gets `already known`, not its hash. | How a node knows: [repeats-named-by-the-log](repeats-named-by-the-log.md). [equal-payments](equal-payments.md) |
 | [repeats-named-by-the-log](repeats-named-by-the-log.md) | The log remembers a few seconds of fingerprints, so a send waits for no feed. |  |
+| [resends-in-line](resends-in-line.md) | A client that repeats a large backlog has it taken in the order in which it was first shed, which needs no signature and follows the nonces. |  |
 | [rpc-cost](rpc-cost.md) | Where an rpc node's time goes, and which savings were kept. |  |
 | [rpc-reads-and-the-driver](rpc-reads-and-the-driver.md) | Reads are served without holding up the thread that executes. | Hashes in a gap of the history: [first-outcomes](first-outcomes.md) |
 | [splitting-the-rpc-node](splitting-the-rpc-node.md) | The node is split by job, and the half that faces wallets asks the chain only through one batched backend. |  |
@@ -456,6 +458,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A leader that reached one follower of four stopped a healthy majority](bugs/a-half-cut-leader.md)
 - [A hole in the file of votes kept a group down after a power cut](bugs/a-hole-in-the-file-of-votes.md)
 - [A clock's leap is taken if every machine has rebooted](bugs/a-leap-after-every-machine-rebooted.md)
+- [A log booted behind Harrowgate](bugs/a-log-booted-behind-harrowgate.md)
 - [Rejoining raised the mark past the disk](bugs/a-mark-past-the-disk.md)
 - [A new leader forgot that the other group had run](bugs/a-new-leader-forgot-the-other-group.md)
 - [A refilled leader could miss a loss from old disks](bugs/a-refilled-leader-missed-a-loss.md)
@@ -535,6 +538,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A test of an old archive took "busy" for a failure](bugs/a-test-took-busy-for-a-failure.md)
 - [An election left a hole after a history's first snapshot](bugs/an-election-left-a-hole-after-the-first-snapshot.md)
 - [An older variable overrode the archive's endpoint](bugs/an-older-variable-overrode-the-endpoint.md)
+- [An undone deployment stopped the state's archive](bugs/an-undone-deployment-stopped-the-states-archive.md)
 - [Bursts of reads of old history failed](bugs/bursts-of-old-reads.md)
 - [Claims trusted the bucket's conditional put](bugs/claims-trusted-the-conditional-put.md)
 - [First tokens move cash until version 5 is active](bugs/first-tokens-work-before-the-activation.md) (overturned by: [init-holds-no-secret](init-holds-no-secret.md), which ends what stayed open)
@@ -542,6 +546,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [`status` passed while missing segments waited to be mended](bugs/missing-segments-were-mended-in-silence.md)
 - [With no archive, a new node could not say that a hash is unknown](bugs/no-archive-no-unknown-hash.md)
 - [One stray write made an empty folder the archive](bugs/one-stray-write-seeded-an-empty-archive.md)
+- [Reads of old rows hung a restored ledger](bugs/reads-of-old-rows-hung-a-restored-ledger.md)
 - [`kestrel status` forgot its problems in a stall](bugs/status-forgot-its-problems-in-a-stall.md)
 - [`status` passed over a damaged segment for hours](bugs/status-passed-over-a-damaged-segment.md)
 - [`status` named a lost block of the history, and exited with 0](bugs/status-passed-with-a-hole-in-the-history.md)
@@ -779,6 +784,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A few batches froze an rpc node, and one starved itself](bugs/batches-hold-the-node.md)
 - [An outage's backlog was taken for an overload](bugs/busy-after-a-long-outage.md)
 - [A restart forgave senders their refusals](bugs/debts-forgotten-at-a-restart.md)
+- [Expired payments outgrew the backlog's limit](bugs/expired-payments-outgrew-the-backlog-limit.md)
 - [Fills forecast for nothing](bugs/fills-forecast-for-nothing.md)
 - [One bank's floods swelled a ledger's memory](bugs/floods-swell-a-ledgers-memory.md)
 - [A forwarded IPv6 address counted as its proxy](bugs/forwarded-address-in-brackets.md)
@@ -795,10 +801,12 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [Old returns turned transfers away](bugs/old-returns-turned-transfers-away.md)
 - [One client failed everybody's old reads](bugs/one-client-failed-everybodys-old-reads.md)
 - [One client, or one rpc node, held up a front](bugs/one-client-held-up-a-front.md)
+- [One stall expired every later payment](bugs/one-stall-expired-every-later-payment.md)
 - [One subscriber stalled a front](bugs/one-subscriber-stalled-a-front.md)
 - [An overload on four cores collapses the chain](bugs/overload-on-four-cores.md)
 - [One request took over 2 GB](bugs/parameters-fill-memory.md)
 - [Traced calls and archived blocks filled an rpc node's memory](bugs/reads-that-filled-the-memory.md)
+- [Resends of busy senders never drained](bugs/resends-of-busy-senders-never-drained.md)
 - [Senders with no coin filled memory during an outage](bugs/senders-with-no-coin.md)
 - [Unread replies had no bound](bugs/slow-reader-fills-memory.md)
 - [A slow subscriber was closed as if it read nothing](bugs/slow-subscriber-is-dropped.md)
@@ -809,6 +817,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [The default backlog ignored the state's memory](bugs/the-backlog-ignored-the-state.md)
 - [Three searches of logs failed everybody's large old reads](bugs/three-searches-failed-large-old-reads.md)
 - [Two clients could take every subscription to a hash](bugs/two-clients-take-all-subscriptions.md)
+- [Waiting wallets kept a node full](bugs/waiting-wallets-kept-a-node-full.md)
 
 ### The operator's tools and the manual
 

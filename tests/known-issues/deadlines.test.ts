@@ -1,8 +1,6 @@
 // Open bugs of a chain with a time to settle.
 
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
-import { dirname, join } from "node:path";
 import type { TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Hex, toHex } from "viem";
@@ -84,23 +82,6 @@ knownIssues("deadlines", {
       await chain.operator("amend", amendment);
       await sleep(6000);
     });
-    assert.equal(expired, 0, summary);
-  },
-
-  async "payments are made once a log that booted with a slow clock has the right time"(t) {
-    const chain = await startWithLimit(t, "2s", "5s", "10s");
-    const [log] = chain.nodes("log");
-    await sleep(3000);
-    await kill([log]);
-    const faults = join(dirname(log.config), "faults");
-    writeFileSync(join(faults, "power-cut"), "");
-    writeFileSync(join(faults, "test.json"), JSON.stringify({ fault: "clock", offset_ms: -6000 }));
-    await sleep(10_000);
-    chain.start([log]);
-    await ready([log]);
-    await chain.setFault(log.name);
-    await sleep(15_000);
-    const { expired, summary } = await whilePaying(chain, () => sleep(3000));
     assert.equal(expired, 0, summary);
   },
 
