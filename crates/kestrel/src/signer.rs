@@ -15,7 +15,8 @@ use kestrel_protocol::{
 };
 use kestrel_verifier::KeyRing;
 
-const CALL_LIMIT: Duration = Duration::from_secs(15);
+/// It outlasts several attempts, since a change of key may wait for the archive.
+const CALL_LIMIT: Duration = Duration::from_secs(30);
 
 pub struct Signer {
     pub participant: String,

@@ -55,7 +55,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     keys.clone().serve(&node.net, replica.clone());
     let shortfall = backup::Shortfall::default();
     review::serve(&node, &replica, keys.clone(), shortfall.clone());
-    participants::serve(&node.net, &replica);
+    participants::serve(&node, &replica);
     undone::spawn(&node, &replica, genesis_config.clone(), reads.as_ref())?;
     {
         // On threads of their own, banks' requests are never in a queue with builders' calls.

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use kestrel_net::{CallError, Caller, Net};
-use kestrel_node::Health;
+use kestrel_node::{Health, Node};
 use kestrel_protocol::{
     encoding::Extensible,
     ledger::ConfirmersVersion,
@@ -15,19 +15,22 @@ use kestrel_protocol::{
 use kestrel_raft::Replica;
 use metrics::gauge;
 
-use crate::rules::{Command, Ledger, Novelty, Reply, Sealed, Suspension};
+use crate::{
+    backup::Uploads,
+    rules::{Command, Ledger, Novelty, Reply, Sealed, Suspension},
+};
 
 /// Twice as many as a verifier can have in flight.
 const MAX_SEALS: usize = 256;
 
-pub fn serve(net: &Net, replica: &Replica<Ledger>) {
+pub fn serve(node @ Node { net, .. }: &Node, replica: &Replica<Ledger>) {
     let own = replica.clone();
     net.handle(move |_: Caller, signed: Signed<Mandate>| {
         state(own.clone(), signed, Ledger::check_mandate, Command::SetMandate)
     });
-    let own = replica.clone();
+    let (own, uploads) = (replica.clone(), Uploads::of(node));
     net.handle(move |_: Caller, signed: Signed<NewKey>| {
-        state(own.clone(), signed, Ledger::check_new_key, Command::ReplaceKey)
+        replace_key(own.clone(), uploads.clone(), signed)
     });
     let own = replica.clone();
     net.handle(move |_: Caller, _: GetMandates| {
@@ -50,6 +53,25 @@ pub fn serve(net: &Net, replica: &Replica<Ledger>) {
 /// The participant that the topology lists for a calling verifier.
 pub fn participant_of(net: &Net, caller: &Caller) -> Option<String> {
     net.topology().node(&caller.name)?.participant.clone()
+}
+
+/// To name the present key again changes nothing, but waits for the archive as the change did.
+async fn replace_key(
+    replica: Replica<Ledger>,
+    uploads: Uploads,
+    signed: Signed<NewKey>,
+) -> Result<Result<(), Refusal>, CallError> {
+    replica.barrier().await?;
+    let NewKey { participant, key, .. } = &signed.statement;
+    let is_new = replica.read(|ledger, _| ledger.confirmers().get(participant) != Some(key));
+    if is_new
+        && let Err(refusal) =
+            state(replica, signed, Ledger::check_new_key, Command::ReplaceKey).await?
+    {
+        return Ok(Err(refusal));
+    }
+    // Repeats are not rationed, so they must not cause uploads.
+    uploads.ensure(is_new).await.map(Ok)
 }
 
 async fn state<T: serde::Serialize>(

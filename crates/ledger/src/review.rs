@@ -14,7 +14,7 @@ use kestrel_protocol::{Fork, PublicKey};
 use kestrel_raft::{ReadTables, Replica};
 
 use crate::{
-    backup::{Shortfall, await_upload},
+    backup::{Shortfall, Uploads},
     rules::{Action, CarryOver, Command, KeyOf, Ledger, Party, Unfinished, Write, Written},
     service_keys::ServiceKeys,
 };
@@ -25,9 +25,11 @@ pub fn serve(
     keys: Arc<ServiceKeys>,
     shortfall: Shortfall,
 ) {
-    let (has_archive, uploads) = (archive.is_some(), archive.is_some() && !node.is_drill());
+    let (has_archive, uploads) = (archive.is_some(), Uploads::of(node));
     let (this, own_net) = (replica.clone(), net.clone());
-    net.handle(move |_: Caller, call: EndReview| {
+    let may_be_an_old_devnet = !Fork::Administration.is_active_in(node.genesis.version);
+    net.handle(move |_: Caller, mut call: EndReview| {
+        call.is_devnet &= may_be_an_old_devnet;
         reopen(
             this.clone(),
             (keys.clone(), own_net.clone()),
@@ -40,16 +42,12 @@ pub fn serve(
             "this command is older than Harrowgate, and cannot review it; use the newer one";
         Err::<(), _>(CallError::Invalid(problem.into()))
     });
-    let (this, own_net) = (replica.clone(), net.clone());
+    let this = replica.clone();
     net.handle(move |_: Caller, ReclaimToken(hash)| {
-        let (replica, net) = (this.clone(), own_net.clone());
+        let (replica, uploads) = (this.clone(), uploads.clone());
         async move {
             reclaim_token(replica, hash).await?;
-            if uploads && !await_upload(&net, true).await {
-                let problem = "the token is installed, but the archive does not have that yet";
-                return Err(CallError::Invalid(format!("{problem}; run this again")));
-            }
-            Ok(())
+            uploads.ensure(true).await
         }
     });
     let this = replica.clone();
@@ -100,9 +98,7 @@ async fn reopen(
     renewal::renew_secrets(&replica, &keys, &net).await?;
     replica.barrier().await?;
     unfinished().map_or(Ok(()), refuse)?;
-    if let Some(problem) = replica.read(|it, tables| problem_of_keys(it, &newest_keys, tables))
-        && !is_devnet
-    {
+    if let Some(problem) = replica.read(|it, tables| problem_of_keys(it, &newest_keys, tables)) {
         return Err(CallError::Invalid(problem));
     }
     if let Some(account) = lost_fee_account {
@@ -121,7 +117,8 @@ fn problem_of_keys(
     tables: &dyn ReadTables,
 ) -> Option<String> {
     let renewed = ledger.renewed_keys(tables);
-    let is_in_doubt = |name: &String| !renewed.contains(&KeyOf::participant(name));
+    let is_in_doubt =
+        |name: &String| ledger.needs_lost_history() && !renewed.contains(&KeyOf::participant(name));
     let is_silent = |name: &&String| !newest_keys.iter().any(|(shown, _)| shown == *name);
     let mut silent = ledger.confirmers().keys().filter(is_silent).filter(|it| is_in_doubt(it));
     if let Some(name) = silent.next() {

@@ -101,7 +101,8 @@ call!(GetReview => Option<(Recovery, u64)>, "/ledger/GetReview", Role::FOLLOWERS
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EndReview {
     pub review: Recovery,
-    /// Its operator has every party's token anyway. Before release 0.4.0, genesis did not say so.
+    /// Its operator has every party's token anyway. This counts only for a genesis from before release
+    /// 0.4.0, which does not say so, and only for the tokens.
     pub is_devnet: bool,
     /// The newest key that each running verifier has, with its participant.
     pub newest_keys: Vec<(String, PublicKey)>,

@@ -10,7 +10,7 @@ use kestrel_net::{
     tls,
 };
 use kestrel_node::{Status, certificates::OWN_KEYS_FILE, survey};
-use kestrel_protocol::PublicKey;
+use kestrel_protocol::{PublicKey, mandates::Refusal};
 use kestrel_verifier::KeyRing;
 use serde_json::json;
 
@@ -185,7 +185,8 @@ async fn use_key(signer: &Signer, key: B256, unchecked: bool) -> anyhow::Result<
     let new = PublicKey::try_from(key).ok().and_then(|key| signer.ring.find(&key));
     let new =
         new.with_context(|| format!("{} has no seed for {key}", signer.ring.path().display()))?;
-    if roll.keys.get(name) != Some(&new.public()) {
+    let is_repeat = roll.keys.get(name) == Some(&new.public());
+    if !is_repeat {
         let verifiers = if unchecked { Vec::new() } else { own_verifiers(signer).await? };
         for (verifier, status) in verifiers {
             let keys = status.as_ref().and_then(|status| status.details.get("keys")?.as_array());
@@ -195,7 +196,11 @@ async fn use_key(signer: &Signer, key: B256, unchecked: bool) -> anyhow::Result<
                  restart it, or give --unchecked"
             );
         }
-        signer.replace_key(&roll, new).await?;
+    }
+    match signer.replace_key(&roll, new).await {
+        // A ledger of an earlier release knows no such repeat. Drop this after 0.6.0.
+        Err(error) if is_repeat && error.downcast_ref() == Some(&Refusal::BadNewKey) => {}
+        replaced => replaced?,
     }
     println!("Harrowgate knows {name} by the key {key}");
     Ok(())

@@ -30,6 +30,7 @@ use super::{
     writer::Writer,
 };
 use crate::{
+    backup::Uploads,
     reader::{Reader, Turns},
     rules::{CommandError, GenesisConfig, Ledger, Party, Registry, token_hash},
     service_keys::ServiceKeys,
@@ -78,8 +79,7 @@ pub struct Shared {
     pub replica: Replica<Ledger>,
     pub genesis_config: Arc<GenesisConfig>,
     pub keys: Arc<ServiceKeys>,
-    /// A drill only reads the archive.
-    pub uploads: bool,
+    pub uploads: Uploads,
     pub writer: Writer,
     pub recent: Recent,
     pub subscriptions: Budget,
@@ -90,7 +90,7 @@ pub struct Shared {
 }
 
 pub fn router(
-    node @ Node { net, limits: settings, archive, .. }: &Node,
+    node @ Node { net, limits: settings, .. }: &Node,
     replica: &Replica<Ledger>,
     genesis_config: &Arc<GenesisConfig>,
     reader: Arc<Reader>,
@@ -102,7 +102,7 @@ pub fn router(
         replica: replica.clone(),
         genesis_config: genesis_config.clone(),
         keys,
-        uploads: archive.is_some() && !node.is_drill(),
+        uploads: Uploads::of(node),
         writer: Writer::spawn(
             replica,
             reader.clone(),

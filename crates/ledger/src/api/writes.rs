@@ -18,7 +18,6 @@ use super::{
     writer::Answered,
 };
 use crate::{
-    backup::await_upload,
     calls,
     rules::{Action, CommandError, Done, Outcome, Party, Registry, Stage, Write},
 };
@@ -79,16 +78,8 @@ impl Api {
         // Repeats are not rationed, so they must not cause uploads.
         let is_new_act = write.is_privileged() && !self.is_repeat(&write).await?;
         let done = self.write(&write, forced_s).await;
-        let has_ended_secret = match done {
-            Ok(Done::Takeover(_, stage)) => stage == Stage::Settled || ends_own_token,
-            Ok(Done::Order(ref order, _, Some(_))) => order.action.key_set().is_some(),
-            Ok(Done::TokenRotated(_) | Done::Reader(_)) => true,
-            Ok(Done::KeyRotated { .. } | Done::Confirmers(_)) => true,
-            _ => false,
-        };
-        let is_unarchived = has_ended_secret
-            && self.uploads
-            && !Box::pin(await_upload(&self.net, is_new_act)).await;
+        let is_unarchived = done.as_ref().is_ok_and(|it| has_ended_secret(it, ends_own_token))
+            && !Box::pin(self.uploads.catch_up(is_new_act)).await;
         // A first result may have been read from tables that have been replaced since.
         if self.replica.forced_s() != forced_s {
             return Err(kestrel_raft::Error::InDoubt.into());
@@ -254,4 +245,15 @@ fn submission(mut fields: Fields) -> Result<Submission, Error> {
         legs: fields.take("legs")?,
     };
     fields.finish().map(|()| submission)
+}
+
+fn has_ended_secret(done: &Done, ends_own_token: bool) -> bool {
+    match done {
+        Done::Takeover(_, stage) => *stage == Stage::Settled || ends_own_token,
+        Done::Order(_, _, Some(approved)) => has_ended_secret(approved, false),
+        Done::TokenRotated(_) | Done::Reader(_) | Done::KeyRotated { .. } | Done::Confirmers(_) => {
+            true
+        }
+        _ => false,
+    }
 }

@@ -36,7 +36,7 @@ use kestrel_raft::Replica;
 use kestrel_retention::Lineage;
 pub(crate) use lost_acts::{Shortfall, carry_over};
 pub use restore::{LAST_BLOCKS, Picker, Source, Summary};
-pub(crate) use rounds::await_upload;
+pub(crate) use rounds::Uploads;
 pub use snapshots::Snapshot;
 pub(crate) use upload::keep_current;
 

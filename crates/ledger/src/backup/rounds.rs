@@ -11,6 +11,7 @@ use std::{
 };
 
 use kestrel_net::{CallError, Caller, Net};
+use kestrel_node::Node;
 use kestrel_protocol::{Role, ledger::AwaitUpload};
 use kestrel_raft::Replica;
 use kestrel_retention::PIECE_INTERVAL;
@@ -24,12 +25,35 @@ use crate::rules::Ledger;
 /// A leak must be easy to end while the archive is away, so no answer waits longer than this.
 const UPLOAD_WAIT: Duration = Duration::from_secs(3);
 
-/// Returns whether the archive has all that this replica had applied.
-#[must_use]
-pub(crate) async fn await_upload(net: &Net, is_urgent: bool) -> bool {
-    let uploaded = net.group(Role::Ledger).call(&AwaitUpload { is_urgent }, UPLOAD_WAIT).await;
-    let warn = |error: &_| tracing::warn!(%error, "a token or a key has ended, and the archive may lack that");
-    uploaded.inspect_err(warn).is_ok()
+/// Every answer that says that a token or a key has ended waits for this first, and so does its repeat.
+#[derive(Clone)]
+pub(crate) struct Uploads(Option<Net>);
+
+impl Uploads {
+    /// A drill only reads the archive.
+    pub fn of(node: &Node) -> Self {
+        Self((node.archive.is_some() && !node.is_drill()).then(|| node.net.clone()))
+    }
+
+    /// Returns false if the archive may lack something that this replica had applied.
+    #[must_use]
+    pub async fn catch_up(&self, is_urgent: bool) -> bool {
+        let Some(net) = &self.0 else { return true };
+        let uploaded = net.group(Role::Ledger).call(&AwaitUpload { is_urgent }, UPLOAD_WAIT).await;
+        let warn = |error: &_| tracing::warn!(%error, "a token or a key has ended, and the archive may lack that");
+        uploaded.inspect_err(warn).is_ok()
+    }
+
+    /// The same for a call that does not come through the public port.
+    pub async fn ensure(&self, is_urgent: bool) -> Result<(), CallError> {
+        let problem = "not_archived: the change has applied, but the archive lacks it, so a restore \
+            could undo it. Run this again";
+        if self.catch_up(is_urgent).await {
+            Ok(())
+        } else {
+            Err(CallError::Invalid(problem.into()))
+        }
+    }
 }
 
 #[derive(Default)]

@@ -58,7 +58,8 @@ pub async fn reopen(
         check_old_rows(&net).await?;
     }
     let is_devnet = crate::devnet::is_devnet(cluster);
-    let newest_keys = if is_devnet { Vec::new() } else { newest_keys(&net).await? };
+    let has_one_officer = kestrel_net::files::read_genesis(&cluster.genesis)?.single_officer;
+    let newest_keys = if has_one_officer { Vec::new() } else { newest_keys(&net).await? };
     let end = EndReview { review: recovery, is_devnet, newest_keys, lost_fee_account };
     ledger.call(&end, CALL_LIMIT).await?;
     anyhow::ensure!(ledger.call(&GetReview, CALL_LIMIT).await?.is_none(), unreviewed);

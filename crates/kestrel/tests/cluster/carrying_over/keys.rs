@@ -54,7 +54,10 @@ async fn no_key_works_that_was_replaced_while_the_archive_was_away() {
     let leaked = service_keys(&client).await;
     run(&hosts, "backup monday").await.succeeded();
     let put_back = take_archive_away(&hosts).await;
-    as_participant(&hosts, &config, &["use-key", &key]).await;
+    for _ in ["the change", "its repeat"] {
+        let use_key = ["participant", "use-key", &key, "--config", &config];
+        kestrel(hosts.home(), &use_key).await.failed_naming(&["has applied", "not_archived"]);
+    }
     let token = with_hash("rotate-token builder", 1);
     for line in ["operator rotate-key ledger", "operator rotate-key prover", &token] {
         run(&hosts, line).await.failed_naming(&["not_archived"]);
@@ -70,6 +73,8 @@ async fn no_key_works_that_was_replaced_while_the_archive_was_away() {
         answer.unwrap_err()["reason"].take()
     };
     assert_eq!(as_builder().await, "closed_for_review");
+    // Only genesis says that a chain is a devnet, whatever the operator's folder holds.
+    fs::write(cluster.folder().join("devnet.json"), "").unwrap();
     run(&hosts, "operator reopen --confirm-end").await.failed_naming(&["alder", "use-key", &key]);
     as_participant(&hosts, &config, &["use-key", &key]).await;
     run(&hosts, "operator reopen --confirm-end").await.succeeded();
