@@ -1,6 +1,7 @@
 # One stray write made an empty folder the archive
 
 - **Topic:** The archive and history
+- **Overturned by:** [an ID for each store](../an-id-for-each-store.md), which replaces its rule for what counts as a store
 
 **Found by** the project's CI, in which `replaced_hosts_that_run_on_beside_an_emptied_archive_earn_no_lease_from_it` failed once.
 

@@ -81,6 +81,12 @@ impl Archive {
         })
     }
 
+    /// The same, with turns of its own, and a limit that never grows. It is for calls that are small,
+    /// so that one which takes long has been lost.
+    pub fn with_fixed_limit(&self, timeout: Duration) -> Self {
+        self.with_own_turns().bounded(&|bounds| bounds.patience = Patience::fixed(timeout).into())
+    }
+
     fn bounded(mut self, change: &impl Fn(&mut Bounds)) -> Self {
         change(&mut self.bounds);
         self.second = self.second.map(|second| second.bounded(change).into());

@@ -14,13 +14,18 @@ const MEMORY: u32 = 10;
 
 pub(crate) struct Patience {
     usual: Duration,
+    longest: Duration,
     /// A longer limit, and when a call last needed more than the usual.
     stretched: Mutex<Option<(Duration, Instant)>>,
 }
 
 impl Patience {
     pub fn new(usual: Duration) -> Self {
-        Self { usual, stretched: Mutex::default() }
+        Self { longest: usual * MOST_STRETCH, ..Self::fixed(usual) }
+    }
+
+    pub fn fixed(usual: Duration) -> Self {
+        Self { usual, longest: usual, stretched: Mutex::default() }
     }
 
     pub fn limit(&self) -> Duration {
@@ -35,7 +40,7 @@ impl Patience {
         let output = timeout(limit, call).await.map_err(|_| limit);
         if started.elapsed() >= self.usual {
             let needed = if output.is_ok() { limit } else { 2 * limit };
-            let next = needed.max(self.limit()).min(self.usual * MOST_STRETCH);
+            let next = needed.max(self.limit()).min(self.longest);
             *self.stretched.lock().expect("nothing panics under the lock") =
                 Some((next, Instant::now()));
         }

@@ -178,3 +178,17 @@ async fn a_command_waits_out_an_outage_but_not_for_ever() {
     assert!(started.elapsed() >= INSIST_FOR);
     assert_eq!(archive.read(NAME).await, Ok(None));
 }
+
+#[tokio::test(start_paused = true)]
+async fn calls_that_were_never_answered_hold_no_turn_past_a_fixed_limit() {
+    let (memory, limit) = (Memory::default(), Duration::from_secs(5));
+    let archive = memory.archive("epochs").with_fixed_limit(limit);
+    memory.set_faults(|_, _| Some(Fault::Slow(Duration::from_secs(86_400))));
+    for _ in 0..10 {
+        let began = tokio::time::Instant::now();
+        let calls = futures::future::join_all((0..CALLS_AT_ONCE).map(|_| archive.list(""))).await;
+        assert!(calls.iter().all(Result::is_err) && began.elapsed() <= limit);
+    }
+    memory.set_faults(|_, _| None);
+    assert_eq!(archive.list("").await, Ok(Vec::new()));
+}

@@ -13,7 +13,7 @@ use kestrel_node::{Status, cluster::Cluster};
 use kestrel_protocol::Role;
 use kestrel_retention::epochs::{
     Timeline, date,
-    lease::{Confirm, Extension, Need, Side, Unconfirmed, Words, wait_for},
+    lease::{Confirm, Extension, FindStores, Need, Side, Unconfirmed, Words, wait_for},
 };
 use tokio::time::{Instant, sleep};
 
@@ -23,6 +23,7 @@ pub const GROUPS: [Role; 2] = [Role::Ledger, Role::Log];
 /// What a confirmation gives if the archive is away, and the operator has named no time.
 const USUAL_EXTENSION: Duration = Duration::from_secs(3600);
 const CALL_LIMIT: Duration = Duration::from_secs(30);
+const FIND_LIMIT: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(200);
 /// How long a group that has just started may take to ask for its lease.
 const START_LIMIT: Duration = Duration::from_secs(60);
@@ -175,9 +176,10 @@ pub async fn confirm(
 ) -> anyhow::Result<Vec<Answer>> {
     let (net, mut answers) = (cluster.operator_net()?, Vec::new());
     let mut to_extend = Vec::from(groups);
-    if extension.is_none() {
+    if extension.is_none() && !groups.is_empty() {
         let is_extension_out = Extension::all_over_unix_ms(cluster.folder())? > unix_ms();
-        let call = Confirm::InArchive { words: flags.words(), is_extension_out };
+        let found = find_stores(&net).await;
+        let call = Confirm::InArchive { words: flags.words(), is_extension_out, found };
         let told = join_all(groups.iter().map(|role| tell(&net, *role, &call))).await;
         to_extend.clear();
         for (role, told) in groups.iter().zip(told) {
@@ -199,6 +201,15 @@ pub async fn confirm(
         }
     }
     Ok(answers)
+}
+
+/// The stores that any replica finds. A replica whose volume is not mounted must not make another.
+async fn find_stores(net: &Net) -> Vec<Side> {
+    let topology = net.topology();
+    let replicas = GROUPS.into_iter().flat_map(|role| topology.of_role(role));
+    let asks = replicas.map(async |it| net.peer(&it.name).call(&FindStores, FIND_LIMIT).await);
+    let found = join_all(asks).await.into_iter().flatten().flatten();
+    BTreeSet::from_iter(found).into_iter().collect()
 }
 
 type Told = (String, Result<Result<(), Unconfirmed>, kestrel_net::CallError>);

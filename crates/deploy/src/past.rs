@@ -16,8 +16,8 @@ use kestrel_protocol::{BlockHash, Role, call};
 use kestrel_raft::admin::{last_recovery, number_recovery};
 use kestrel_retention::{
     epochs::{
-        self, ClaimError, Epoch, Intent, OBJECTION_WAIT, Past, Reaches, Timeline,
-        lease::{Unconfirmed, Words, confirm_in},
+        self, Cause, ClaimError, Epoch, Intent, OBJECTION_WAIT, Past, Reaches, Timeline,
+        lease::{Claimant, Side, Unconfirmed, Words, confirm_in},
     },
     group_archive,
 };
@@ -140,11 +140,18 @@ impl ChainArchive {
         &self,
         ConfirmHistory(timeline, words): ConfirmHistory,
     ) -> Result<bool, Unconfirmed> {
-        confirm_in(&epochs::epochs_archive(&self.0).insisting(), timeline.into(), words).await
+        // Only this host has looked at the second store, whose volume may not be mounted here.
+        let elsewhere = words.gone.is_none().then_some(Side::Second);
+        let store = epochs::epochs_archive(&self.0).insisting();
+        confirm_in(&store, Claimant::unstarted(timeline), words, elsewhere.as_slice()).await
     }
 
     async fn take(&self, step: Step, epoch: &Epoch) -> Result<(), ClaimError> {
         let store = epochs::epochs_archive(&self.0).insisting();
+        // A restore may do this only with its word about the old hosts.
+        if matches!(step, Step::Reserve) && epoch.cause == Cause::Genesis {
+            epochs::give_id(&store.first()).await?;
+        }
         match step {
             Step::Reserve => epochs::reserve(&store, epoch).await,
             Step::CheckForObjections => epochs::check_for_objections(&store, epoch).await,

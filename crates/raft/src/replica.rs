@@ -104,6 +104,11 @@ impl<M: Machine> Replica<M> {
         self.0.proposer.permit.lock().covers(forced_s)
     }
 
+    /// Whether the group has taken a command since it was last restored or forced.
+    pub fn has_served(&self) -> bool {
+        self.silence().is_some()
+    }
+
     /// For how long the group has taken no command, unless an operator has made it go on since.
     pub(crate) fn silence(&self) -> Option<Duration> {
         let last = self.0.applier.last_applied_write()?;

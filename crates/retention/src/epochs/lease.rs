@@ -2,7 +2,7 @@
 //!
 //! Hosts that have been replaced, and reach nothing, see just what a chain sees whose archive is away.
 //! So both must stop. A replica's lease ends one length after the start of its last look at a store
-//! in which its history had the highest claim, and a grant. A history that takes over:
+//! [of the chain's](super::store_id) in which its history had the highest claim, and a grant. A history that takes over:
 //!
 //! 1. claims a higher term in every store from which the old one can renew;
 //! 2. then lists those stores, which shows the longest lease that the old one can hold;
@@ -21,7 +21,8 @@
 //! | `report` | what it tells the operator |
 //! | `extension` | the record of an operator's extension |
 //!
-//! A replica keeps its lease only in memory. After a start it renews, or borrows a peer's.
+//! A replica keeps its lease only in memory, and gives it up after a pause of its group. It then renews,
+//! or borrows a peer's.
 
 mod book;
 mod extension;
@@ -37,11 +38,12 @@ use std::{
 
 pub use book::{Side, Words};
 pub use extension::Extension;
+pub use holding::LONGEST_PAUSE;
 pub(super) use keeper::Keeper;
-pub use keeper::{Confirm, Unconfirmed, confirm_for_test, confirm_in};
+pub use keeper::{Confirm, FindStores, Unconfirmed, confirm_for_test, confirm_in};
 use kestrel_protocol::Role;
 pub use report::Need;
-pub use takeover::wait_for;
+pub use takeover::{Claimant, wait_for};
 
 use super::{Epochs, Timeline};
 use crate::Lineage;
@@ -71,17 +73,17 @@ impl From<Timeline> for Holder {
     }
 }
 
-/// Whether a store with these names may be the wrong place, so that only the operator may write there.
-///
-/// An address can come to lead elsewhere between a listing and the write that rests on it. So what such
-/// a write leaves, such as a list of voters or a lone grant, does not show that a store is the chain's.
-pub(super) fn is_blank(side: Side, names: &BTreeSet<String>) -> bool {
-    let books = [Role::Log, Role::Ledger].map(|role| book::Book::of(role, names));
-    let has_begun = match side {
-        Side::First => names.iter().any(|it| super::store::is_an_epochs(it)),
-        Side::Second => books.iter().any(book::Book::has_any_claim),
-    };
-    !has_begun && !books.iter().any(book::Book::has_settled)
+fn books(names: &BTreeSet<String>) -> [book::Book; 2] {
+    [Role::Log, Role::Ledger].map(|role| book::Book::of(role, names))
+}
+
+pub(super) fn has_claim(names: &BTreeSet<String>) -> bool {
+    books(names).iter().any(|it| it.top().is_some())
+}
+
+/// Whether a history that may still serve uses two stores.
+pub(super) fn has_paired(names: &BTreeSet<String>) -> bool {
+    books(names).iter().any(|it| it.paired().next().is_some())
 }
 
 /// The longest lease that each group's last holder can have, by a listing of the epochs.

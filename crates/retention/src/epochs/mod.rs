@@ -12,12 +12,13 @@
 //! | `choice` | which histories a restore takes, and what that would drop |
 //! | `convert` | epochs for histories that began without one |
 //! | `store` | reading and claiming epochs, in steps that may be interrupted anywhere |
+//! | `store_id` | what shows that a place is the chain's store, and not an empty one at its address |
 //! | `tenure` | what a leader does about them, in one look |
 //! | `holder` | the leader's loop of those looks, and its status |
 //! | `lease` | what lets a group serve, and keeps a second history from serving beside it |
 //! | `voters` | each history's voters, for hosts that come back from old images |
 //!
-//! Only the last five do any I/O.
+//! Only the last six do any I/O.
 //!
 //! # Invariants
 //!
@@ -38,6 +39,7 @@ mod register;
 #[cfg(test)]
 mod simulation;
 mod store;
+mod store_id;
 mod tenure;
 #[cfg(test)]
 mod tests;
@@ -52,4 +54,5 @@ pub use register::{Epochs, Extents, Past};
 pub use store::{
     ClaimError, OBJECTION_WAIT, check_for_objections, confirm, epochs_archive, read, reserve,
 };
+pub use store_id::give_id;
 pub use tenure::Own;

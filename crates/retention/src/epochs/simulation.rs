@@ -8,7 +8,8 @@
 //! | `bucket` | the store, with its faults |
 //! | `world` | groups, their uploads, and the checks |
 //! | `commands` | restores, drills, forced recoveries and declarations |
-//! | `hosts` | replicas' leases, clocks and links |
+//! | `mount` | a store's address, which may hang or lead to an empty folder from any call on |
+//! | `hosts` | replicas' leases, clocks and pauses |
 //! | `words` | what the operator says about the lease |
 //! | `leasing` | the search with those two added |
 //! | `moves` | claims that race with moves of the archive |
@@ -19,6 +20,7 @@ mod bucket;
 mod commands;
 mod hosts;
 mod leasing;
+mod mount;
 mod moves;
 mod words;
 mod world;

@@ -35,6 +35,9 @@ pub trait Store: Sync {
     ) -> impl Future<Output = Result<Created, Error>> + Send;
     /// Only for an object whose name stands for one content.
     fn put(&self, name: String, bytes: Bytes) -> impl Future<Output = Result<(), Error>> + Send;
+    fn nonce(&self) -> u64 {
+        rand::random()
+    }
 }
 
 impl Store for Archive {
@@ -77,8 +80,12 @@ impl From<Error> for ClaimError {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
 struct Object<E> {
     format: u32,
+    /// Its writer knew of [stores' IDs](super::store_id), so it does not show that a place is the chain's.
+    #[serde(default)]
+    needs_id: bool,
     mark: Option<Mark>,
     epoch: E,
 }
@@ -89,7 +96,7 @@ fn name(number: u64, suffix: &str) -> String {
 
 fn object(epoch: &Epoch, mark: Option<Mark>) -> (String, Bytes) {
     let name = name(epoch.number, if mark.is_some() { MARK } else { "" });
-    (name, checked::encode(&Object { format: FORMAT, mark, epoch }).into())
+    (name, checked::encode(&Object { format: FORMAT, needs_id: true, mark, epoch }).into())
 }
 
 fn decode(name: &str, bytes: &[u8]) -> Result<Object<Epoch>, Error> {
@@ -101,9 +108,19 @@ fn decode(name: &str, bytes: &[u8]) -> Result<Object<Epoch>, Error> {
     }
 }
 
-/// Whether `name` is an epoch's record or its mark.
-pub(super) fn is_an_epochs(name: &str) -> bool {
-    name.strip_suffix(MARK).unwrap_or(name).parse::<u64>().is_ok()
+pub(super) async fn has_epoch_from_before_ids(
+    store: &impl Store,
+    names: &BTreeSet<String>,
+) -> Result<bool, Error> {
+    let is_an_epochs = |it: &&String| it.strip_suffix(MARK).unwrap_or(it).parse::<u64>().is_ok();
+    for name in Vec::from_iter(names.iter().filter(is_an_epochs)) {
+        match store.get(name.clone()).await.and_then(|it| decode(name, &it.unwrap_or_default())) {
+            Ok(Object { needs_id: false, .. }) => return Ok(true),
+            Err(error) if !error.is_loss() => return Err(error),
+            _ => {}
+        }
+    }
+    Ok(false)
 }
 
 /// Reads every epoch. An archive that is away is an error, and never an empty list.
@@ -178,7 +195,7 @@ pub async fn confirm(store: &impl Store, epoch: &Epoch) -> Result<(), ClaimError
     let (name, bytes) = object(epoch, Some(mark));
     let is_used = match store.put_new(name, bytes).await? {
         Created::Ours => mark == Mark::Used,
-        Created::Taken(found) => found == object(epoch, Some(Mark::Used)).1,
+        Created::Taken(found) => holds(&found, epoch, Some(Mark::Used)),
     };
     is_used.then_some(()).ok_or(ClaimError::Lost)
 }
@@ -210,7 +227,15 @@ pub(super) async fn contest(store: &impl Store, epoch: &Epoch) -> Result<(), Err
 
 async fn create(store: &impl Store, epoch: &Epoch, mark: Option<Mark>) -> Result<bool, Error> {
     let (name, bytes) = object(epoch, mark);
-    Ok(matches!(store.put_new(name, bytes).await?, Created::Ours))
+    Ok(match store.put_new(name, bytes).await? {
+        Created::Ours => true,
+        Created::Taken(found) => holds(&found, epoch, mark),
+    })
+}
+
+/// Another release writes the same object in other bytes.
+fn holds(bytes: &[u8], epoch: &Epoch, mark: Option<Mark>) -> bool {
+    decode("", bytes).is_ok_and(|it| it.epoch == *epoch && it.mark == mark)
 }
 
 /// Puts back the objects of used epochs that were `known`, and that the archive has lost since.

@@ -10,9 +10,9 @@ use kestrel_archive::Error;
 
 use super::{
     ClaimError, Epoch, Epochs, Extents, Jump, Past, Timeline,
-    lease::{Side, is_blank},
     register::UNRECORDED,
     store::{self, Store},
+    store_id,
 };
 use crate::Lineage;
 
@@ -102,10 +102,9 @@ impl Tenure {
     }
 
     async fn refresh(&mut self, store: &impl Store) -> Result<(), Error> {
-        let names = store.names().await?;
-        // This may be the wrong place. Epochs that a leader put there would earn it a lease, and hide
-        // from it that it has been replaced.
-        if is_blank(Side::First, &names) {
+        let names = store_id::list_first(store).await?;
+        // This may be the wrong place, which would hide from a leader that it has been replaced.
+        if !store_id::has_id(&names) {
             return Err(Error::Unavailable("it has no record of this chain's epochs".into()));
         }
         if names == self.names && self.looks_left > 0 {

@@ -38,6 +38,7 @@ async fn claim(store: &Archive, source: Source, begins: &[Timeline]) {
 
 async fn started() -> Archive {
     let store = Memory::default().archive("epochs");
+    give_id(&store).await.unwrap();
     claim(&store, Source::Genesis, &both(0, 0)).await;
     store
 }

@@ -101,17 +101,6 @@ impl Book {
         self.0.iter().any(|(term, _)| term.holder == holder)
     }
 
-    pub fn has_any_claim(&self) -> bool {
-        self.0.iter().any(|(_, kind)| *kind == Kind::Claim)
-    }
-
-    /// Whether the operator has vouched for this place, or a holder has listed it between two writes.
-    pub fn has_settled(&self) -> bool {
-        let has_other = |term| self.has(term, Kind::Claim) || self.has(term, Kind::Paired);
-        (self.0.iter())
-            .any(|(term, kind)| kind.is_operators() || kind.length().is_some() && has_other(*term))
-    }
-
     /// The highest term that has been claimed. A grant still shows a claim that has been lost.
     pub fn top(&self) -> Option<Term> {
         self.0.iter().rfind(|(_, kind)| !kind.is_operators()).map(|(term, _)| *term)

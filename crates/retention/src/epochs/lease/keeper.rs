@@ -6,7 +6,7 @@ mod calls;
 
 use std::{sync::Arc, time::Duration};
 
-pub use calls::{Confirm, Unconfirmed, confirm_for_test, confirm_in};
+pub use calls::{Confirm, FindStores, Unconfirmed, confirm_for_test, confirm_in};
 use futures::future::join_all;
 use kestrel_archive::{Archive, Error, Settings};
 use kestrel_node::Node;
@@ -18,7 +18,7 @@ use super::{
     Holder, Side,
     holding::{Holding, Left, look},
     report,
-    takeover::{Hindrance, Takeover},
+    takeover::{Claimant, Hindrance, Takeover},
 };
 use crate::{
     Lineage,
@@ -31,6 +31,9 @@ const SHORTEST_INTERVAL: Duration = Duration::from_millis(250);
 const LONGEST_INTERVAL: Duration = Duration::from_secs(10);
 /// A look that takes longer counts as a missed renewal, though it goes on.
 const SLOW_LOOK: Duration = Duration::from_secs(5);
+/// A call to a store ends after a twentieth of the lease, within these bounds, since one that is never
+/// answered holds up the next renewal.
+const CALL_LIMITS: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(30)];
 const SHORTEST_RETRY: Duration = Duration::from_millis(20);
 const LONGEST_RETRY: Duration = Duration::from_secs(1);
 const TICK: Duration = Duration::from_millis(100);
@@ -38,6 +41,11 @@ const TICK: Duration = Duration::from_millis(100);
 fn sides(epochs: &Archive) -> Vec<(Side, Archive)> {
     let second = epochs.second().map(|it| (Side::Second, it.clone()));
     [(Side::First, epochs.first())].into_iter().chain(second).collect()
+}
+
+/// The same, with calls that wait for no others.
+fn sides_for_a_lease(epochs: &Archive, length: Duration) -> Vec<(Side, Archive)> {
+    sides(&epochs.with_fixed_limit((length / 20).clamp(CALL_LIMITS[0], CALL_LIMITS[1])))
 }
 
 /// How the looks at one store are going.
@@ -70,7 +78,7 @@ struct State {
 
 impl State {
     fn new(holder: Holder, length: Duration) -> Self {
-        let holding = Holding::new(holder.ordered, length);
+        let holding = Holding::new(holder.ordered, length, Moment::now());
         Self { holder, holding, looks: Default::default(), hindrance: None }
     }
 }
@@ -80,6 +88,8 @@ pub struct Keeper<M: Machine> {
     replica: Replica<M>,
     epochs: Archive,
     stores: Vec<(Side, Archive)>,
+    /// The same, for the looks that the other group asks for. Those go on when their callers have left.
+    lending: Vec<(Side, Archive)>,
     length: Duration,
     state: Mutex<State>,
 }
@@ -96,7 +106,8 @@ impl<M: Machine> Keeper<M> {
             node: node.clone(),
             replica: replica.clone(),
             epochs: epochs.clone(),
-            stores: sides(epochs),
+            stores: sides_for_a_lease(epochs, length),
+            lending: sides_for_a_lease(epochs, length),
             length,
             state: State::new(own(), length).into(),
         });
@@ -117,6 +128,12 @@ impl<M: Machine> Keeper<M> {
         self.state.lock().holder
     }
 
+    fn claimant(&self) -> Claimant {
+        let holder = self.holder();
+        let is_new = holder.ordered.forced_s > 0 && !self.replica.has_served();
+        Claimant { holder, is_new, is_extended: !self.left().extension.is_zero() }
+    }
+
     fn left(&self) -> Left {
         match self.replica.outgrown_by() {
             Some(_) => Left::default(),
@@ -126,8 +143,9 @@ impl<M: Machine> Keeper<M> {
 
     /// Makes a change to what is held, and gives the replica the permit that follows from it.
     fn update(&self, change: impl FnOnce(&mut Holding)) {
-        let is_outgrown = self.replica.outgrown_by().is_some();
+        let (is_outgrown, is_in_touch) = (self.replica.outgrown_by().is_some(), self.is_in_touch());
         let State { holder, holding, .. } = &mut *self.state.lock();
+        holding.watch_for_pause(Moment::now(), is_in_touch);
         change(holding);
         let end = holding.end(Moment::now()).filter(|_| !is_outgrown);
         let forced_s = holder.ordered.forced_s;
@@ -185,9 +203,13 @@ impl<M: Machine> Keeper<M> {
                 continue;
             }
             renewed = Instant::now();
-            // A suspend or a leap of the wall clock brings the next renewal forward, and so does a
+            // A pause or a leap of the wall clock brings the next renewal forward, and so does a
             // change of voters, which the store must soon have.
-            while !Moment::now().until(due).is_zero() && self.replica.voters() == voters {
+            let is_held = || !self.state.lock().holding.lacks_grant(side);
+            while !Moment::now().until(due).is_zero()
+                && is_held()
+                && self.replica.voters() == voters
+            {
                 kestrel_net::next_tick(TICK).await;
             }
         }
@@ -218,7 +240,7 @@ impl<M: Machine> Keeper<M> {
                 (answering, is_due)
             };
             if is_due && self.is_in_touch() {
-                let own = (self.holder(), !self.left().extension.is_zero());
+                let own = self.claimant();
                 let advanced = takeover.advance(answering, own, self.length, Moment::now).await;
                 self.state.lock().hindrance = advanced.err();
                 sleep(retry_pause(began)).await;

@@ -61,9 +61,10 @@ fn need(hindrance: &Hindrance) -> Option<Need> {
         Hindrance::Away(..) => Some(Need::Archive),
         Hindrance::Waiting(_) => Some(Need::Time),
         Hindrance::Replaced => None,
-        Hindrance::Empty(_) | Hindrance::NotNamed | Hindrance::StoreUnclaimed => {
-            Some(Need::Operator)
-        }
+        Hindrance::Empty(_)
+        | Hindrance::NotNamed
+        | Hindrance::StoreUnclaimed
+        | Hindrance::NothingToWaitOut => Some(Need::Operator),
     }
 }
 
@@ -80,8 +81,8 @@ pub fn explain(hindrance: &Hindrance) -> String {
             store(side)
         ),
         Hindrance::Empty(side) => format!(
-            "{} has no record of this chain. If that place is new or was emptied, and no other hosts \
-             run this chain, run `{CONFIRM}`",
+            "{} has no record of this chain. Mount it, or if that place is new or was emptied, and no \
+             other hosts run this chain, run `{CONFIRM}`",
             store(side)
         ),
         Hindrance::NotNamed => format!(
@@ -93,6 +94,10 @@ pub fn explain(hindrance: &Hindrance) -> String {
             "the old hosts can renew their lease from either of two stores, and it can claim only \
              one. Bring the other back, or if that is gone for good, take it out of the configs and \
              run `{CONFIRM} --gone-store second`"
+        ),
+        Hindrance::NothingToWaitOut => format!(
+            "the old hosts hold no lease from this archive, so nothing makes them stop. Bring back the \
+             archive that they use, or power them off and run `{CONFIRM} --old-hosts-off`"
         ),
         Hindrance::Waiting(left) => format!(
             "the old hosts' lease may last for {} more. Wait, or if they are all powered off, run \

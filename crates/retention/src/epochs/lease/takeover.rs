@@ -11,11 +11,11 @@ use kestrel_raft::Moment;
 use super::{
     Holder, Side, Words,
     book::{self, Book, Kind, Term},
-    is_blank,
 };
 use crate::epochs::{
-    Epochs, Past,
+    Epochs, Past, Timeline,
     store::{self, Store},
+    store_id::{self, has_id},
 };
 
 /// How long a takeover waits for a lease of this length, whose holder's clock may be 10% slower.
@@ -27,15 +27,45 @@ pub fn wait_for(lease: Duration) -> Duration {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Hindrance {
     Away(Side, String),
-    /// It may be a new store or the wrong place, and only the operator can say which.
+    /// It has no ID. It may be a new store or the wrong place, and only the operator can say which.
     Empty(Side),
     /// Another history has the highest claim, and the operator has not given that up for this one.
     NotNamed,
     Replaced,
     /// The old hosts could go on renewing from a store in which this history cannot claim.
     StoreUnclaimed,
+    /// The stores show no lease of the old hosts, so no wait can show that they have stopped.
+    NothingToWaitOut,
     /// For so long, the old hosts may still hold their lease.
     Waiting(Duration),
+}
+
+/// A history that wants a lease.
+#[derive(Clone, Copy, Debug)]
+pub struct Claimant {
+    pub holder: Holder,
+    /// It comes from a restore or a forced recovery, and has never served. So it has yet to make sure
+    /// that the old hosts have stopped.
+    pub is_new: bool,
+    pub is_extended: bool,
+}
+
+impl Claimant {
+    /// The history of a restore or a forced recovery that has yet to start.
+    pub fn unstarted(timeline: Timeline) -> Self {
+        Self { holder: timeline.into(), is_new: true, is_extended: false }
+    }
+
+    /// Whether nothing yet shows that the old hosts have stopped. An extension is a word that they have.
+    pub(super) fn must_outlast_old_hosts(&self) -> bool {
+        self.is_new && !self.is_extended
+    }
+
+    /// The old hosts may hold a lease from another place, or need none.
+    fn needs_old_hosts_off(&self, book: &Book, term: Term) -> bool {
+        let can_wait = book.last_granted().is_some();
+        self.must_outlast_old_hosts() && !can_wait && !book.has(term, Kind::OldHostsOff)
+    }
 }
 
 /// A store that has answered, and what it listed.
@@ -58,12 +88,23 @@ impl<'a, S: Store> Stores<'a, S> {
         let listed = stores.into_iter().map(unlisted).collect();
         let mut this = Self { role, listed, failures: Default::default() };
         this.list_again().await;
+        if let [first, second] = &mut this.listed[..]
+            && let Err((side, error)) =
+                store_id::pair((first.store, &mut first.names), (second.store, &mut second.names))
+                    .await
+        {
+            this.leave_out(|it| it.side == side, |side| Hindrance::Away(side, error.to_string()));
+        }
         this
     }
 
     async fn list_again(&mut self) {
         for it in std::mem::take(&mut self.listed) {
-            match it.store.names().await {
+            let listed = match it.side {
+                Side::First => store_id::list_first(it.store).await,
+                Side::Second => it.store.names().await,
+            };
+            match listed {
                 Ok(names) => self.listed.push(Listed { names, ..it }),
                 Err(error) => self.note(it.side, &error),
             }
@@ -87,16 +128,29 @@ impl<'a, S: Store> Stores<'a, S> {
         self.failures[side as usize] = Some(Hindrance::Away(side, error.to_string()));
     }
 
-    /// Leaves out each store that may be the wrong place.
-    fn leave_out_the_blank(&mut self) {
-        // A second store that has just been added is empty too.
-        let has_second = self.book().paired().next().is_some();
-        let is_wrong = |it: &mut Listed<S>| {
-            (it.side == Side::First || has_second) && is_blank(it.side, &it.names)
-        };
-        for Listed { side, .. } in self.listed.extract_if(.., is_wrong) {
-            self.failures[side as usize] = Some(Hindrance::Empty(side));
+    fn leave_out(&mut self, is_out: impl Fn(&Listed<S>) -> bool, why: impl Fn(Side) -> Hindrance) {
+        for Listed { side, .. } in self.listed.extract_if(.., |it| is_out(it)) {
+            self.failures[side as usize] = Some(why(side));
         }
+    }
+
+    fn leave_out_those_with_no_id(&mut self) {
+        self.leave_out(|it| !has_id(&it.names), Hindrance::Empty);
+    }
+
+    /// Puts these objects, and keeps only the stores that then list them. A put that has succeeded may
+    /// have gone to another place.
+    async fn put_and_list(&mut self, term: Term, kinds: &[Kind]) {
+        for kind in kinds {
+            self.put(term, *kind).await;
+        }
+        self.list_again().await;
+        self.leave_out_those_with_no_id();
+        let names = Vec::from_iter(kinds.iter().map(|it| book::name(self.role, term, *it)));
+        self.leave_out(
+            |store| names.iter().any(|it| !store.names.contains(it)),
+            |side| Hindrance::Away(side, "it does not show what was just stored".into()),
+        );
     }
 
     fn get(&self, side: Side) -> Result<&Listed<'a, S>, Hindrance> {
@@ -145,23 +199,22 @@ impl Takeover {
     pub async fn advance<'a, S: Store + 'a>(
         &mut self,
         stores: impl IntoIterator<Item = (Side, &'a S)>,
-        (own, is_extended): (Holder, bool),
+        own: Claimant,
         length: Duration,
         clock: impl Fn() -> Moment,
     ) -> Result<(), Hindrance> {
-        let mut stores = Stores::list(own.timeline.role, stores).await;
-        let book = stores.book();
-        stores.leave_out_the_blank();
-        let term = choose_term(&stores, own, is_extended).await?;
+        let mut stores = Stores::list(own.holder.timeline.role, stores).await;
+        stores.leave_out_those_with_no_id();
+        let (book, term) = (stores.book(), choose_term(&stores, own).await?);
         let gone =
             [Side::First, Side::Second].into_iter().find(|it| book.has(term, Kind::Gone(*it)));
         stores.get(deciding(gone))?;
-        stores.put(term, Kind::Claim).await;
-        if stores.listed.len() == 2 {
-            stores.put(term, Kind::Paired).await;
+        if own.needs_old_hosts_off(&book, term) {
+            return Err(Hindrance::NothingToWaitOut);
         }
-        stores.list_again().await;
-        stores.leave_out_the_blank();
+        let has_both = stores.listed.len() == 2;
+        let kinds = if has_both { &[Kind::Claim, Kind::Paired][..] } else { &[Kind::Claim] };
+        stores.put_and_list(term, kinds).await;
         stores.get(deciding(gone))?;
         let book = stores.book();
         if book.top() != Some(term) {
@@ -205,8 +258,7 @@ impl Takeover {
 /// disk must not stop the chain.
 async fn choose_term<S: Store>(
     stores: &Stores<'_, S>,
-    own: Holder,
-    is_extended: bool,
+    Claimant { holder: own, is_extended, .. }: Claimant,
 ) -> Result<Term, Hindrance> {
     let (book, epochs) = (stores.book(), stores.epochs().await?);
     if own.is_replaced(&epochs) {
@@ -229,24 +281,39 @@ async fn choose_term<S: Store>(
     }
 }
 
-/// Records the operator's word that `own` is the chain, which lets it claim even in an empty store.
-/// Returns false if it will still be held back by a store in which it cannot claim.
+/// Records the operator's word that `own` is the chain, which lets it claim. Returns false if it will
+/// still be held back by a store in which it cannot claim.
+///
+/// An empty place becomes a store of the chain's, unless that side is known to be `elsewhere`.
 pub async fn confirm<'a, S: Store + 'a>(
     stores: impl IntoIterator<Item = (Side, &'a S)>,
-    own: Holder,
+    own: Claimant,
     Words { old_hosts_off, gone }: Words,
+    elsewhere: &[Side],
 ) -> Result<bool, Hindrance> {
-    let mut stores = Stores::list(own.timeline.role, stores).await;
+    let mut stores = Stores::list(own.holder.timeline.role, stores).await;
+    let is_empty = |it: &Listed<S>| !has_id(&it.names);
+    stores.leave_out(|it| is_empty(it) && elsewhere.contains(&it.side), Hindrance::Empty);
+    // The old hosts may be renewing from the place that an empty one has taken.
+    if own.must_outlast_old_hosts() && !old_hosts_off {
+        stores
+            .leave_out(|it| is_empty(it) && gone != Some(it.side), |_| Hindrance::NothingToWaitOut);
+    }
     stores.get(deciding(gone))?;
-    if own.is_replaced(&stores.epochs().await?) {
+    if own.holder.is_replaced(&stores.epochs().await?) {
         return Err(Hindrance::Replaced);
     }
-    let book = stores.book();
-    let term = book.term_of(own.ordered).unwrap_or_else(|| book.next_term(own.ordered));
-    let said = gone.map(Kind::Gone).into_iter().chain(old_hosts_off.then_some(Kind::OldHostsOff));
-    for kind in said.chain([Kind::Confirmed]) {
-        stores.put(term, kind).await;
+    let (book, ordered) = (stores.book(), own.holder.ordered);
+    let term = book.term_of(ordered).unwrap_or_else(|| book.next_term(ordered));
+    if !old_hosts_off && own.needs_old_hosts_off(&book, term) {
+        return Err(Hindrance::NothingToWaitOut);
     }
+    for it in Vec::from_iter(stores.listed.iter().filter(|it| is_empty(it))) {
+        let given = store_id::give_id(it.store).await;
+        given.map_err(|error| Hindrance::Away(it.side, error.to_string()))?;
+    }
+    let said = gone.map(Kind::Gone).into_iter().chain(old_hosts_off.then_some(Kind::OldHostsOff));
+    stores.put_and_list(term, &Vec::from_iter(said.chain([Kind::Confirmed]))).await;
     stores.get(deciding(gone))?;
     Ok(gone.is_some() || stores.cover_all_but(term))
 }

@@ -9,12 +9,18 @@ use std::{
 
 use bytes::Bytes;
 use kestrel_archive::{Created, Error};
+use kestrel_protocol::Role;
 use parking_lot::Mutex;
 use rand::{Rng, rngs::StdRng};
 
-use crate::epochs::store::Store;
+use crate::epochs::{lease::last_lengths, store::Store, store_id::has_id};
 
-pub const LEASE: &str = "lease-";
+const LEASE: &str = "lease-";
+
+/// Whether its name says all, so that it has no contents to damage.
+pub fn is_empty_object(name: &str) -> bool {
+    [LEASE, "store-", "second-"].iter().any(|prefix| name.starts_with(prefix))
+}
 
 #[derive(Clone)]
 pub struct Bucket(pub Arc<Mutex<Contents>>);
@@ -38,6 +44,18 @@ impl Bucket {
 
     pub fn copy(&self) -> Self {
         Self(Arc::new(self.0.lock().clone().into()))
+    }
+
+    fn listed(&self) -> BTreeSet<String> {
+        self.0.lock().objects.keys().cloned().collect()
+    }
+
+    pub fn has_id(&self) -> bool {
+        has_id(&self.listed())
+    }
+
+    pub fn has_lease(&self, group: Role) -> bool {
+        last_lengths(&self.listed()).contains_key(&group)
     }
 
     pub fn deliver_late(&self) {
@@ -86,7 +104,7 @@ impl Store for Bucket {
         let mut names: BTreeSet<_> = self.call(|it| it.objects.keys().cloned().collect()).await?;
         // A listing may show any of the objects that are stored while it runs.
         let Contents { objects, rng, .. } = &mut *self.0.lock();
-        let later = objects.keys().filter(|it| it.starts_with(LEASE) && !names.contains(*it));
+        let later = objects.keys().filter(|it| is_empty_object(it) && !names.contains(*it));
         names.extend(Vec::from_iter(later.filter(|_| rng.random()).cloned()));
         Ok(names)
     }
@@ -110,7 +128,7 @@ impl Store for Bucket {
     }
 
     async fn put(&self, name: String, bytes: Bytes) -> Result<(), Error> {
-        if name.starts_with(LEASE) {
+        if is_empty_object(&name) {
             return self.put_new(name, bytes).await.map(drop);
         }
         let replace = |it: &mut Contents| {
@@ -118,5 +136,9 @@ impl Store for Bucket {
             it.objects.insert(name, bytes);
         };
         self.call(replace).await
+    }
+
+    fn nonce(&self) -> u64 {
+        self.0.lock().rng.random()
     }
 }

@@ -17,7 +17,7 @@ use crate::{
     Lineage,
     epochs::{
         Epoch, Intent, Jump, Past, Reach, Reaches, Refusal, Source, Timeline, check_for_objections,
-        check_not_before, confirm, lease::Words, read, record::LOSS_MS, reserve,
+        check_not_before, confirm, give_id, lease::Words, read, record::LOSS_MS, reserve,
     },
 };
 
@@ -42,6 +42,7 @@ pub async fn genesis(world: Shared) {
     if operator.chance(0.67) {
         let (past, reaches) = (Past::default(), Reaches::new());
         let epoch = operator.draft(&past, Source::Genesis, (both.into(), reaches), [].into());
+        give_id(&operator.bucket()).await.unwrap();
         operator.claim(&epoch.unwrap()).await.unwrap();
         operator.with(|it| it.leases.chosen.extend(both));
     } else {

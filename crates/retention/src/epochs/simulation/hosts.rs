@@ -9,12 +9,13 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use super::{
     Shared,
     bucket::{Bucket, pause},
+    mount::{Link, Mount},
     world::World,
 };
 use crate::epochs::{
     Timeline,
     lease::{
-        Side,
+        Claimant, LONGEST_PAUSE, Side,
         holding::{Holding, look},
         takeover::{Hindrance, Takeover},
     },
@@ -24,6 +25,8 @@ pub const SIDES: [Side; 2] = [Side::First, Side::Second];
 pub const LENGTHS_S: [u64; 3] = [10, 10, 30];
 /// In 11 ms of real time, the slowest clock counts 10 and the fastest 11.
 const TICK_MS: u64 = 11;
+/// A running replica watches for a pause at least this often.
+const WATCH_TICKS: u64 = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Power {
@@ -35,21 +38,14 @@ pub enum Power {
     Paused,
 }
 
-/// What a host finds at a store's address.
-#[derive(Clone)]
-pub enum Link {
-    Real,
-    Away,
-    /// An empty folder, as where a volume is not mounted.
-    Elsewhere(Bucket),
-}
-
 pub struct Host {
     pub timeline: Timeline,
+    /// Each group has two hosts. The first stands for a majority, so the other is out of touch without it.
+    is_majority: bool,
     pub power: Power,
     /// It rises with each start, which ends the work of the last.
     pub process: u64,
-    pub links: [Link; 2],
+    pub mounts: [Mount; 2],
     /// Its config may be from before the second store was added.
     pub knows_second: bool,
     pub clock: Moment,
@@ -61,15 +57,16 @@ pub struct Host {
 }
 
 impl Host {
-    pub fn new(timeline: Timeline, rng: &mut StdRng) -> Self {
+    pub fn new(timeline: Timeline, is_majority: bool, rng: &mut StdRng) -> Self {
         let mut host = Self {
             timeline,
+            is_majority,
             power: Power::On,
             process: 0,
-            links: [Link::Real, Link::Real],
+            mounts: SIDES.map(|_| Mount::new(Bucket::new(StdRng::from_rng(rng)))),
             knows_second: rng.random_bool(0.85),
             clock: Moment { uptime_ms: rng.random_range(0..1 << 30), unix_ms: 1 << 30 },
-            holding: Holding::new(timeline.lineage, Duration::ZERO),
+            holding: Holding::new(timeline.lineage, Duration::ZERO, Moment::default()),
             is_slow: rng.random(),
             is_virtual: rng.random(),
             length: Duration::ZERO,
@@ -82,7 +79,7 @@ impl Host {
     /// Its operator may have changed the setting.
     pub fn boot(&mut self, rng: &mut StdRng) {
         self.length = Duration::from_secs(*LENGTHS_S.iter().choose(rng).unwrap());
-        self.holding = Holding::new(self.timeline.lineage, self.length);
+        self.holding = Holding::new(self.timeline.lineage, self.length, self.clock);
         (self.power, self.process, self.takeover) =
             (Power::On, self.process + 1, Takeover::default());
     }
@@ -100,12 +97,48 @@ impl Host {
 
 impl World {
     pub fn pass_time(&mut self, ms: u64) {
-        let ticks = ms / TICK_MS;
-        self.leases.real_ms += ticks * TICK_MS;
-        // A lease whose clock stands still never ends, which is to have none.
-        for host in self.hosts.iter_mut().filter(|it| !self.leases.never_end || !it.serves()) {
-            host.pass(ticks);
+        let mut ticks_left = ms / TICK_MS;
+        while ticks_left > 0 {
+            let ticks = ticks_left.min(WATCH_TICKS);
+            ticks_left -= ticks;
+            (0..self.hosts.len()).for_each(|at| self.watch_for_pause(at));
+            self.leases.real_ms += ticks * TICK_MS;
+            // A lease whose clock stands still never ends, which is to have none.
+            for host in self.hosts.iter_mut().filter(|it| !self.leases.never_end || !it.serves()) {
+                host.pass(ticks);
+            }
+            for host in self.hosts.iter().filter(|it| it.is_majority) {
+                let life = self.leases.lives.entry(host.timeline).or_default();
+                life.still_ms =
+                    if host.power == Power::On { 0 } else { life.still_ms + ticks * TICK_MS };
+                if life.still_ms > surely_a_pause_ms() {
+                    life.paused_until_ms = self.leases.real_ms;
+                }
+            }
         }
+    }
+
+    fn is_in_touch(&self, at: usize) -> bool {
+        self.hosts[at & !1].power == Power::On
+    }
+
+    fn watch_for_pause(&mut self, at: usize) {
+        let is_in_touch = self.is_in_touch(at);
+        if let Host { power: Power::On, holding, clock, .. } = &mut self.hosts[at] {
+            holding.watch_for_pause(*clock, is_in_touch);
+        }
+    }
+
+    pub fn claimant(&self, at: usize) -> Claimant {
+        let Host { timeline, holding, clock, .. } = &self.hosts[at];
+        let is_extended = !holding.left(*clock).extension.is_zero();
+        Claimant { is_extended, ..self.claimant_of(*timeline) }
+    }
+
+    pub fn claimant_of(&self, timeline: Timeline) -> Claimant {
+        let has_served = self.leases.lives.get(&timeline).is_some_and(|it| it.has_served);
+        let is_new = timeline.lineage.forced_s > 0 && !has_served;
+        Claimant { holder: timeline.into(), is_new, is_extended: false }
     }
 
     pub fn real_store(&self, side: Side) -> Option<Bucket> {
@@ -114,21 +147,22 @@ impl World {
         store.filter(|_| self.leases.gone != Some(side)).cloned()
     }
 
-    pub fn store_of(&self, host: usize, side: Side) -> Option<Bucket> {
-        let Host { links, knows_second, .. } = &self.hosts[host];
-        match &links[side as usize] {
-            _ if side == Side::Second && !(*knows_second && self.second.is_some()) => None,
-            Link::Real => self.real_store(side),
-            Link::Away => None,
-            Link::Elsewhere(folder) => Some(folder.clone()),
-        }
+    pub fn store_of(&self, host: usize, side: Side) -> Option<Mount> {
+        let Host { mounts, knows_second, .. } = &self.hosts[host];
+        let mut mount = mounts[side as usize].clone();
+        mount.real = self.real_store(side);
+        (side == Side::First || *knows_second && self.second.is_some()).then_some(mount)
+    }
+
+    pub fn stores_of(&self, host: usize) -> Vec<(Side, Mount)> {
+        Vec::from_iter(SIDES.into_iter().filter_map(|it| Some((it, self.store_of(host, it)?))))
     }
 
     pub fn upset_host(&mut self, at: usize) {
         let (may_run, side) = (self.may_run(self.hosts[at].timeline), self.rng.random_range(0..2));
         let Self { hosts, rng, .. } = self;
         let host = &mut hosts[at];
-        let upset = match (rng.random_range(0..14), host.power) {
+        let upset = match (rng.random_range(0..17), host.power) {
             (0..9, Power::Frozen | Power::Paused) => {
                 host.power = Power::On;
                 "woke"
@@ -150,24 +184,46 @@ impl World {
                 }
                 "had its wall clock stepped"
             }
-            (3..6, _) => {
-                host.links[side] = Link::Away;
+            (3 | 4, _) => {
+                host.mounts[side].set(Link::Away);
                 "lost a store"
             }
-            (6, _) => {
-                host.links[side] = Link::Elsewhere(Bucket::new(StdRng::from_rng(rng)));
+            (5, _) => {
+                host.mounts[side].set_after(rng.random_range(0..10), Link::Hung);
+                "had a store hang"
+            }
+            (6..9, _) => {
+                host.mounts[side].set_after(rng.random_range(0..10), Link::Bare);
                 "found a store empty"
             }
+            (9, _) => {
+                host.mounts[side].set_after(rng.random_range(0..10), Link::Real);
+                "regained a store"
+            }
             _ => {
-                host.links[side] = Link::Real;
+                host.mounts[side].set(Link::Real);
                 "regained a store"
             }
         };
         self.note(upset, (at, side));
     }
 
-    /// The promise of the lease.
-    pub fn check_one_chain(&self) {
+    /// The promises of the lease.
+    pub fn check_leases(&mut self) {
+        self.check_one_chain();
+        for (at, host) in self.hosts.iter().enumerate() {
+            let life = self.leases.lives.entry(host.timeline).or_default();
+            if host.serves() && self.hosts[at & !1].power == Power::On {
+                life.has_served = true;
+                // A replica that has stayed awake may have renewed shortly before the others woke.
+                let is_renewed = life.renewed_ms + surely_a_pause_ms() >= life.paused_until_ms;
+                let is_extended = !host.holding.left(host.clock).extension.is_zero();
+                assert!(is_renewed || is_extended, "host {at} serves after a pause, unrenewed");
+            }
+        }
+    }
+
+    fn check_one_chain(&self) {
         let serving = Vec::from_iter(self.hosts.iter().enumerate().filter(|(_, it)| it.serves()));
         for ((a, one), (b, other)) in
             serving.iter().flat_map(|a| serving.iter().map(move |b| (a, b)))
@@ -181,16 +237,23 @@ impl World {
     }
 }
 
+/// By the slowest clock, and with the time between two watches.
+fn surely_a_pause_ms() -> u64 {
+    LONGEST_PAUSE.as_millis() as u64 * TICK_MS / 10 + 2 * WATCH_TICKS * TICK_MS
+}
+
 pub async fn renew(world: Shared, host: usize, side: Side) {
     let store = world.borrow().store_of(host, side);
     let Host { timeline, clock: began, .. } = world.borrow().hosts[host];
+    let began_ms = world.borrow().leases.real_ms;
     let found = OptionFuture::from(store.as_ref().map(|it| look(it, timeline.into()))).await;
     let world = &mut *world.borrow_mut();
+    world.watch_for_pause(host);
     let Some(Ok(finding)) = found else { return world.hosts[host].holding.miss(side) };
     if let Some(granted) = finding.granted {
         let outcome = if side == Side::First { "renewed" } else { "renewed from the second store" };
         world.note(outcome, (host, granted));
-        world.note_granted(timeline);
+        world.note_granted(timeline, began_ms);
     }
     world.hosts[host].holding.hear(side, began, finding);
 }
@@ -198,12 +261,15 @@ pub async fn renew(world: Shared, host: usize, side: Side) {
 pub async fn borrow(world: Shared, host: usize, lender: usize) {
     let Host { timeline, clock: asked, .. } = world.borrow().hosts[host];
     pause().await;
+    let is_in_touch = world.borrow().is_in_touch(lender);
     let lend = |it: &Host| {
-        (it.timeline == timeline && it.power == Power::On).then(|| it.holding.left(it.clock))
+        (it.timeline == timeline && it.power == Power::On)
+            .then(|| it.holding.left(it.clock).lent(is_in_touch))
     };
     let Some(left) = lend(&world.borrow().hosts[lender]) else { return };
     pause().await;
     let world = &mut *world.borrow_mut();
+    world.watch_for_pause(host);
     let served = world.hosts[host].serves();
     world.hosts[host].holding.borrow(asked, left);
     if world.hosts[host].serves() && !served {
@@ -214,10 +280,8 @@ pub async fn borrow(world: Shared, host: usize, lender: usize) {
 /// Returns how long it has yet to wait, if that is all that it lacks.
 pub async fn take_over(world: Shared, host: usize) -> Option<Duration> {
     let begin = |world: &World| {
-        let Host { timeline, holding, clock, length, takeover, .. } = &world.hosts[host];
-        let stores = SIDES.into_iter().filter_map(|it| Some((it, world.store_of(host, it)?)));
-        let own = ((*timeline).into(), !holding.left(*clock).extension.is_zero());
-        (Vec::from_iter(stores), own, *length, takeover.clone())
+        let Host { length, takeover, .. } = &world.hosts[host];
+        (world.stores_of(host), world.claimant(host), *length, takeover.clone())
     };
     let (stores, own, length, mut takeover) = begin(&world.borrow());
     let stores = stores.iter().map(|(side, store)| (*side, store));
@@ -229,6 +293,7 @@ pub async fn take_over(world: Shared, host: usize) -> Option<Duration> {
         Err(Hindrance::Waiting(_)) => "waited out a lease",
         Err(Hindrance::StoreUnclaimed) => "could not claim both stores",
         Err(Hindrance::NotNamed) => "was not named",
+        Err(Hindrance::NothingToWaitOut) => "had nothing to wait out",
         Err(Hindrance::Empty(_)) => "left an empty store alone",
         Err(Hindrance::Away(..) | Hindrance::Replaced) => return None,
     };

@@ -13,11 +13,12 @@ use super::{
     Actor, Run, Shared, Task, assert_reached,
     bucket::Bucket,
     commands,
-    hosts::{self, LENGTHS_S, Link, Power, SIDES},
+    hosts::{self, LENGTHS_S, Power, SIDES},
+    mount::Link,
     seeds, words,
     world::World,
 };
-use crate::epochs::lease::Words;
+use crate::epochs::lease::{Side, Words};
 
 const STEPS: usize = 3000;
 const TASKS_PER_HOST: usize = 2;
@@ -35,7 +36,7 @@ impl Run {
         drop(world);
         for _ in 0..STEPS {
             run.step_with_leases();
-            run.world.borrow().check_one_chain();
+            run.world.borrow_mut().check_leases();
         }
         run
     }
@@ -66,6 +67,7 @@ impl Run {
                 let mut race = hosts::race(world, host).boxed_local();
                 while race.poll_unpin(&mut Context::from_waker(Waker::noop())).is_pending() {}
             }
+            255..258 => self.start_on(host, words::confirm_at(world, host)),
             _ if self.tasks.is_empty() => {}
             _ => self.advance(self.below(self.tasks.len())),
         }
@@ -85,6 +87,7 @@ impl Run {
 /// Once the faults stop, the history that the operator confirms gets the lease, and keeps it.
 async fn choose_a_chain(world: Shared) {
     let heal = |world: &mut World| {
+        world.leases.are_mounts_mended = true;
         [Role::Log, Role::Ledger].into_iter().for_each(|role| world.stop_awaiting(role, None));
         for store in SIDES.into_iter().filter_map(|it| world.real_store(it)) {
             store.0.lock().failure_rate = 0.0;
@@ -93,7 +96,8 @@ async fn choose_a_chain(world: Shared) {
         for at in 0..world.hosts.len() {
             let may_run = world.may_run(world.hosts[at].timeline);
             let host = &mut world.hosts[at];
-            (host.links, host.knows_second) = ([Link::Real, Link::Real], true);
+            host.mounts.iter().for_each(|it| it.set(Link::Real));
+            host.knows_second = true;
             if may_run && host.power != Power::On {
                 host.boot(&mut world.rng);
             }
@@ -104,24 +108,34 @@ async fn choose_a_chain(world: Shared) {
     heal(&mut world.borrow_mut());
     let mut running = Vec::from_iter(0..world.borrow().hosts.len());
     running.retain(|it| world.borrow().hosts[*it].power == Power::On);
-    let round = async || {
+    let round = async |running: &[usize]| {
         world.borrow_mut().pass_time(LENGTHS_S[0] * 1000);
-        for &host in &running {
+        for &host in running {
             hosts::take_over(world.clone(), host).await;
             for side in SIDES {
                 hosts::renew(world.clone(), host, side).await;
             }
-            world.borrow().check_one_chain();
+            world.borrow_mut().check_leases();
         }
     };
-    round().await;
+    round(&running).await;
     let is_unnamed =
         |it: &&usize| !world.borrow().named.contains(&world.borrow().hosts[**it].timeline);
     let Some(&host) = running.iter().rfind(is_unnamed) else { return };
-    let (timeline, gone) = (world.borrow().hosts[host].timeline, world.borrow().leases.gone);
-    if words::say(&world, &[timeline], Words { old_hosts_off: false, gone }, true).await.is_some() {
+    let timeline = world.borrow().hosts[host].timeline;
+    let needed = |world: &World| {
+        let has_taken_a_bare_one = world.hosts.iter().any(|it| it.mounts[1].bare.has_id());
+        let gone = world.leases.gone.or(has_taken_a_bare_one.then_some(Side::Second));
+        // With no lease to wait out, a new history needs the word about the old hosts.
+        let stores = SIDES.into_iter().filter_map(|it| world.real_store(it));
+        let mut stores = stores.filter(Bucket::has_id);
+        Words { old_hosts_off: !stores.any(|it| it.has_lease(timeline.role)), gone }
+    };
+    let words = needed(&world.borrow());
+    if words::say(&world, &[timeline], words, true).await.is_some() {
+        running.retain(|it| world.borrow().hosts[*it].power == Power::On);
         for rounds in 0..8 {
-            round().await;
+            round(&running).await;
             assert!(rounds < 5 || world.borrow().hosts[host].serves(), "no way out: host {host}");
         }
         world.borrow_mut().note("served in the end", ());
@@ -146,6 +160,10 @@ fn every_seed_keeps_two_chains_from_serving_at_once() {
             "could not claim both stores",
             "was not named",
             "left an empty store alone",
+            "had a store hang",
+            "found a store empty",
+            "was asked for --old-hosts-off",
+            "spared an empty place",
             "raced",
             "was paused",
             "was suspended",

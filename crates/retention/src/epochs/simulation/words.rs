@@ -1,6 +1,9 @@
 //! What an operator says about the lease. It is always true, and hosts that it does not cover run on.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use kestrel_protocol::Role;
 use rand::Rng;
@@ -8,18 +11,35 @@ use rand::Rng;
 use super::{
     Shared,
     hosts::{Power, SIDES},
+    mount::Link,
     world::World,
 };
 use crate::epochs::{
     Timeline,
-    lease::{Extension, Side, Words, takeover},
+    lease::{
+        Extension, Side, Words,
+        takeover::{self, Hindrance},
+    },
 };
+
+/// What has really happened to one history's group, by the real time.
+#[derive(Default)]
+pub struct Life {
+    pub has_served: bool,
+    /// For how long its majority has not been running.
+    pub still_ms: u64,
+    pub paused_until_ms: u64,
+    /// The latest start of a look that found its grant.
+    pub renewed_ms: u64,
+}
 
 #[derive(Default)]
 pub struct Leases {
     /// Otherwise the groups have no hosts, and acknowledge as those of release 0.5.0 do.
     pub are_on: bool,
     pub never_end: bool,
+    /// No host will find a bare folder again.
+    pub are_mounts_mended: bool,
     pub real_ms: u64,
     pub gone: Option<Side>,
     /// The deployment's `extension.json`.
@@ -30,6 +50,7 @@ pub struct Leases {
     pub scrapped: BTreeSet<Timeline>,
     /// The histories that the operator has begun or confirmed, in that order.
     pub chosen: Vec<Timeline>,
+    pub lives: BTreeMap<Timeline, Life>,
     /// Those that have had a lease, in the order of their latest.
     granted: Vec<Timeline>,
 }
@@ -40,7 +61,9 @@ impl World {
         !self.leases.scrapped.contains(&timeline) && !self.leases.awaited.iter().any(is_before)
     }
 
-    pub fn note_granted(&mut self, timeline: Timeline) {
+    pub fn note_granted(&mut self, timeline: Timeline, began_ms: u64) {
+        let life = self.leases.lives.entry(timeline).or_default();
+        life.renewed_ms = life.renewed_ms.max(began_ms);
         self.leases.awaited.retain(|it| *it != timeline);
         if !self.leases.granted.contains(&timeline) {
             self.leases.granted.push(timeline);
@@ -150,7 +173,10 @@ pub async fn say(
     let stores = prepare(&mut world.borrow_mut())?;
     for timeline in begins.iter().filter(|_| is_confirmed || words != Words::default()) {
         let stores = stores.iter().map(|(side, store)| (*side, store));
-        takeover::confirm(stores, (*timeline).into(), words).await.ok()?;
+        let own = world.borrow().claimant_of(*timeline);
+        // The replicas may have taken another place for the second store, and that may be in use.
+        let elsewhere = (!world.borrow().leases.are_mounts_mended).then_some(Side::Second);
+        takeover::confirm(stores, own, words, elsewhere.as_slice()).await.ok()?;
         let outcome = match words {
             Words { old_hosts_off: true, .. } => "said that the old hosts are off",
             Words { gone: Some(_), .. } => "named a store as gone",
@@ -159,4 +185,33 @@ pub async fn say(
         world.borrow_mut().note(outcome, ());
     }
     Some(())
+}
+
+/// `replica confirm-epoch` with no flag, as it reaches the stores through one replica's own mounts.
+pub async fn confirm_at(world: Shared, host: usize) {
+    let prepare = |world: &mut World| {
+        let (own, stores) = (world.claimant(host), world.stores_of(host));
+        let finds = |side: &Side| {
+            let mut both = [host, host ^ 1].into_iter().filter_map(|it| world.store_of(it, *side));
+            both.any(|it| it.link() == Link::Real && it.real.is_some_and(|it| it.has_id()))
+        };
+        let found = Vec::from_iter(SIDES.into_iter().filter(finds));
+        // A chain that has served is told to use an empty place only if that is its new store.
+        let is_true = own.is_new && !own.is_extended
+            || found.len() == stores.len() && found.first() == Some(&Side::First);
+        let is_refused = world.leases.real_ms < world.leases.extensions_over_ms;
+        (is_true && !is_refused).then(|| {
+            world.note("chose at a replica", (host, &found));
+            world.leases.chosen.push(own.holder.timeline);
+            (own, stores, found)
+        })
+    };
+    let Some((own, stores, found)) = prepare(&mut world.borrow_mut()) else { return };
+    let stores = stores.iter().map(|(side, store)| (*side, store));
+    let outcome = match takeover::confirm(stores, own, Words::default(), &found).await {
+        Err(Hindrance::NothingToWaitOut) => "was asked for --old-hosts-off",
+        Err(Hindrance::Empty(_)) => "spared an empty place",
+        _ => return,
+    };
+    world.borrow_mut().note(outcome, host);
 }

@@ -8,12 +8,13 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
 use super::{
     Shared,
-    bucket::{Bucket, LEASE},
-    hosts::{Host, Link, Power},
+    bucket::{Bucket, is_empty_object},
+    hosts::{Host, Power},
     words::Leases,
 };
 use crate::epochs::{
     Extent, Extents, Jump, Own, Reach, Timeline,
+    lease::Side,
     record::LOSS_MS,
     tenure::{Standing, Tenure},
 };
@@ -136,7 +137,8 @@ impl World {
             assert!(!is_same, "a number is given twice: by {other} and {}", data.timeline);
         }
         for _ in 0..2 * usize::from(self.leases.are_on) {
-            let mut host = Host::new(data.timeline, &mut self.rng);
+            let mut host =
+                Host::new(data.timeline, self.hosts.len().is_multiple_of(2), &mut self.rng);
             if !self.may_run(data.timeline) {
                 host.power = Power::Off;
             }
@@ -193,8 +195,7 @@ impl World {
     fn harm(&mut self) {
         let bucket = self.archive.bucket.clone();
         let mut contents = bucket.0.lock();
-        // A lease's objects have no contents to damage.
-        let names = contents.objects.keys().filter(|it| !it.starts_with(LEASE));
+        let names = contents.objects.keys().filter(|it| !is_empty_object(it));
         let Some(name) = names.choose(&mut self.rng).cloned() else { return };
         let number = name.split('.').next().unwrap_or_default();
         let both = [number.into(), format!("{number}.mark")];
@@ -225,16 +226,17 @@ pub async fn look(world: Shared, group: usize) {
     let begin = |world: &World| {
         let Group { data: Data { timeline, jumps, fork, .. }, tenure, .. } = world.writer(group)?;
         let own = Own { jumps: jumps.clone(), fork: *fork, ..Own::new(*timeline) };
-        let bucket = match world.hosts.get(2 * group).map(|it| &it.links[0]) {
-            Some(Link::Elsewhere(folder)) => folder,
-            _ => &world.archive.bucket,
-        };
-        Some((own, tenure.clone(), bucket.clone()))
+        Some((own, tenure.clone(), world.archive.bucket.clone()))
     };
     let Some((own, mut tenure, bucket)) = begin(&world.borrow()) else { return };
+    let has_hosts = world.borrow().leases.are_on;
+    let mount = has_hosts.then(|| world.borrow().store_of(2 * group, Side::First)).flatten();
     let nonce = world.borrow_mut().rng.random();
     let extents = async { Ok(world.borrow().archive.extents()) };
-    let standing = tenure.look(&bucket, &own, extents, nonce).await;
+    let standing = match mount {
+        Some(mount) => tenure.look(&mount, &own, extents, nonce).await,
+        None => tenure.look(&bucket, &own, extents, nonce).await,
+    };
 
     let (mut world, timeline) = (world.borrow_mut(), own.timeline);
     world.groups[group].tenure = tenure;

@@ -20,12 +20,13 @@ use crate::{
     Lineage,
     epochs::{
         lease::{
-            Extension, Holder, Words,
+            Extension, Holder, Side, Words,
             holding::{Left, look},
             report,
-            takeover::{self, Hindrance},
+            takeover::{self, Claimant, Hindrance},
         },
         store::Store,
+        store_id::has_id,
     },
 };
 
@@ -47,6 +48,11 @@ struct Loan {
     voters: Option<Voters>,
 }
 
+/// Asks a replica at which of its two addresses it finds a store of the chain's.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FindStores;
+call!(FindStores => Vec<Side>, "/retention/FindStores", &[Role::Operator]);
+
 /// The operator's word that a replica's history is the chain.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Confirm {
@@ -55,6 +61,9 @@ pub enum Confirm {
         words: Words,
         /// Some hosts, perhaps these, may still be serving under an extension.
         is_extension_out: bool,
+        /// The stores that some replica [has found](FindStores). An empty place is then the wrong one.
+        #[serde(default)]
+        found: Vec<Side>,
     },
     /// It may serve for a time without the archive.
     For(Extension),
@@ -70,24 +79,35 @@ pub enum Unconfirmed {
     #[error("by its clock, the extension is over already")]
     Expired,
     #[error(
-        "the old hosts may still serve, under their lease or an extension. If they are all powered \
-         off, give --old-hosts-off and no --for. If there are none, since this group has not been \
-         restored or forced, give only --for"
+        "the old hosts may still serve, under an extension or a lease from this or another archive. \
+         If they are all powered off, give --old-hosts-off and no --for. If there are none, since \
+         this group has not been restored or forced, give only --for"
     )]
     OldHostsMayServe,
     #[error("its group is not running")]
     OutOfTouch,
+    #[error(
+        "its archive is empty, but other replicas find the chain's. Mount it, or mend its config"
+    )]
+    WrongPlace,
 }
 
 /// Records the operator's word in `epochs`, for a history that need not have started. Returns false
 /// if the old hosts use a store in which it cannot claim.
-pub async fn confirm_in(epochs: &Archive, own: Holder, words: Words) -> Result<bool, Unconfirmed> {
+pub async fn confirm_in(
+    epochs: &Archive,
+    own: Claimant,
+    words: Words,
+    elsewhere: &[Side],
+) -> Result<bool, Unconfirmed> {
     let stores = sides(epochs);
     let lists = stores.iter().map(|(_, store)| timeout(STORE_WAIT, store.names()));
     let answering = stores.iter().zip(join_all(lists).await).filter(|(_, listed)| listed.is_ok());
     let answering = Vec::from_iter(answering.map(|((side, store), _)| (*side, store)));
-    takeover::confirm(answering, own, words).await.map_err(|hindrance| match hindrance {
+    takeover::confirm(answering, own, words, elsewhere).await.map_err(|hindrance| match hindrance {
         Hindrance::Replaced => Unconfirmed::Replaced,
+        Hindrance::NothingToWaitOut => Unconfirmed::OldHostsMayServe,
+        Hindrance::Empty(side) if elsewhere.contains(&side) => Unconfirmed::WrongPlace,
         Hindrance::Away(_, why) => Unconfirmed::ArchiveAway(why),
         other => Unconfirmed::ArchiveAway(report::explain(&other)),
     })
@@ -98,7 +118,7 @@ pub async fn confirm_in(epochs: &Archive, own: Holder, words: Words) -> Result<b
 pub async fn confirm_for_test(cluster: &TestCluster, name: &str) {
     let replica = cluster.client("operator", Role::Operator).peer(name);
     let words = Words { old_hosts_off: true, gone: None };
-    let mut call = Confirm::InArchive { words, is_extension_out: false };
+    let mut call = Confirm::InArchive { words, is_extension_out: false, found: Vec::new() };
     loop {
         match replica.call(&call, ASK_LIMIT).await {
             Ok(Ok(())) => return,
@@ -145,16 +165,29 @@ impl<M: Machine> Keeper<M> {
         self.node.net.handle(move |_, BorrowLease { holder }| this.clone().lend(holder));
         let this = self.clone();
         self.node.net.handle(move |_, call: Confirm| this.clone().confirm(call));
+        let this = self.clone();
+        self.node.net.handle(move |_, FindStores| this.clone().find_stores());
+    }
+
+    async fn find_stores(self: Arc<Self>) -> Result<Vec<Side>, CallError> {
+        let find = async |(side, store): (Side, Archive)| {
+            has_id(&timeout(ASK_LIMIT, store.names()).await.ok()?.ok()?).then_some(side)
+        };
+        Ok(join_all(sides(&self.epochs).into_iter().map(find))
+            .await
+            .into_iter()
+            .flatten()
+            .collect())
     }
 
     async fn lend(self: Arc<Self>, to: Holder) -> Result<Loan, CallError> {
         if to.timeline.role == self.node.role {
             let was_fellow = to == self.holder();
-            let (left, voters) = (self.left(), self.replica.voters());
+            let (left, voters) = (self.left().lent(self.is_in_touch()), self.replica.voters());
             let is_fellow = was_fellow && to.ordered == Lineage::of(&self.replica);
             return is_fellow.then_some(Loan { left, voters }).ok_or_else(no_lease);
         }
-        let looks = self.stores.iter().map(|(_, store)| {
+        let looks = self.lending.iter().map(|(_, store)| {
             look(store, to).map(|found| {
                 let found = found.map_err(|error| CallError::Unavailable(error.to_string()))?;
                 let left = Left { lease: found.granted.ok_or_else(no_lease)?, ..Left::default() };
@@ -169,12 +202,12 @@ impl<M: Machine> Keeper<M> {
         let failed = |error: SetupError| CallError::Unavailable(error.to_string());
         Ok(match call {
             Confirm::InArchive { .. } if !self.is_in_touch() => Err(Unconfirmed::OutOfTouch),
-            Confirm::InArchive { words, is_extension_out } => {
+            Confirm::InArchive { words, is_extension_out, found } => {
                 let over_ms = blocking(move || Extension::all_over_unix_ms(&folder)).await;
                 let is_its_own = over_ms.map_err(failed)? > unix_ms();
                 match is_extension_out && !is_its_own && !words.old_hosts_off {
                     true => Err(Unconfirmed::OldHostsMayServe),
-                    false => confirm_in(&self.epochs, self.holder(), words).await.map(drop),
+                    false => self.confirm_in_archive(words, &found).await,
                 }
             }
             Confirm::For(_) if self.is_waiting_out() => Err(Unconfirmed::OldHostsMayServe),
@@ -184,6 +217,19 @@ impl<M: Machine> Keeper<M> {
                 self.extend(extension)
             }
         })
+    }
+
+    async fn confirm_in_archive(&self, words: Words, found: &[Side]) -> Result<(), Unconfirmed> {
+        let own = self.claimant();
+        match confirm_in(&self.epochs, own, words, found).await {
+            // The command would go on to extend the lease, with no word about the old hosts.
+            Err(Unconfirmed::ArchiveAway(_))
+                if own.must_outlast_old_hosts() && !words.old_hosts_off =>
+            {
+                Err(Unconfirmed::OldHostsMayServe)
+            }
+            confirmed => confirmed.map(drop),
+        }
     }
 
     fn is_waiting_out(&self) -> bool {
