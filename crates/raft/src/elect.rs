@@ -172,6 +172,7 @@ pub async fn run<M: Machine>(replica: Replica<M>, net: Net, health: Health) -> R
     let turn = Notify::new();
     tokio::select! {
         never = resign::when_draining(&replica, health.drain().hold("another leader")) => never,
+        never = resign::when_it_cannot_serve(&replica) => never,
         never = resign::to_join_ledger(&replica, &net) => never,
         stopped = stand_when_due(&replica, &net, &health, &turn) => stopped,
         never = measure(&replica, &net, &health, &turn) => never,
@@ -250,7 +251,7 @@ async fn measure<M: Machine>(replica: &Replica<M>, net: &Net, health: &Health, t
             }
         };
         stepped = Instant::now();
-        let is_stuck = health.is_stuck();
+        let (is_stuck, lacks_permit) = (health.is_stuck(), !replica.may_serve());
         let sends_parcels =
             replica.0.carriers.have_moved_within(Duration::from_millis(TURN_ON_LINK_MS));
         let readings = Readings::of(replica);
@@ -259,6 +260,7 @@ async fn measure<M: Machine>(replica: &Replica<M>, net: &Net, health: &Health, t
             let own = &mut policy.peers.own;
             own.apply_ms += meter.starvation.observe(stop.as_millis() as u64, now_ms);
             (own.is_stuck, own.sends_parcels) = (is_stuck, sends_parcels);
+            own.lacks_permit = lacks_permit;
             own.inflow = meter.inflow.observe(net.slow_bytes(), now_ms);
             if policy.step(now_ms) && !policy.has_leader_resigned() {
                 tracing::warn!("a majority finds the leader slow, so this replica now ignores it");

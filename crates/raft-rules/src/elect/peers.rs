@@ -61,6 +61,9 @@ pub struct Report {
     /// The voter that should then stand first.
     #[serde(default)]
     pub successor: Option<MemberId>,
+    /// It would serve nobody, so it should lead only if no other could either.
+    #[serde(default)]
+    pub lacks_permit: bool,
 }
 
 #[derive(Default)]
@@ -271,10 +274,18 @@ impl Peers {
     }
 
     /// Each voter but `except` whose vote counts in full and that will stay, with its [`Peers::commit_ms`].
+    /// One with no permit counts only for another that has none.
     pub fn rivals(&self, except: MemberId) -> impl Iterator<Item = (MemberId, u64)> {
         let rivals = self.reports().filter(move |(id, report)| *id != except && report.vouches);
         let staying = rivals.filter(|(_, report)| !report.is_draining);
-        staying.map(|(id, _)| (id, self.commit_ms(id)))
+        let serving = staying.filter(|(_, report)| !report.lacks_permit || self.own.lacks_permit);
+        serving.map(|(id, _)| (id, self.commit_ms(id)))
+    }
+
+    /// Whether this replica has no permit to serve, while another that could lead has one.
+    pub fn should_give_way(&self) -> bool {
+        let serves = |it: &Report| it.vouches && !it.is_draining && !it.lacks_permit;
+        self.own.lacks_permit && self.fresh_reports().any(|(_, report)| serves(report))
     }
 
     /// How soon the best of them would commit in place of `leader`, under the present load.

@@ -173,8 +173,10 @@ impl Policy {
         let (me, own_ms) = (self.peers.me, self.peers.commit_ms(self.peers.me));
         let rivals = self.peers.rivals(me).filter(|(id, _)| Some(*id) != self.leader());
         let place = |id| self.peers.succession(id, self.leader());
+        let is_leaving = self.resignation.is_some() || self.peers.own.is_draining;
+        let is_last = is_leaving || self.peers.should_give_way();
         let turns = rivals.map(|(id, rival_ms)| match excess_ms(own_ms, rival_ms) {
-            _ if self.resignation.is_some() || self.peers.own.is_draining => TURNS_FOR_QUICKER,
+            _ if is_last => TURNS_FOR_QUICKER,
             0 => u64::from(place(id) < place(me) && excess_ms(rival_ms, own_ms) == 0),
             _ => TURNS_FOR_QUICKER,
         });

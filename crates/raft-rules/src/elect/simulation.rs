@@ -331,6 +331,23 @@ fn a_leader_that_resigns_is_replaced_before_any_timeout_by_a_replica_that_stays(
 }
 
 #[test]
+fn a_replica_with_no_permit_is_elected_only_if_no_other_has_one() {
+    for (seed, do_all_lack) in itertools::iproduct!(0..2 * SEEDS, [false, true]) {
+        let mut world = World::new(seed, healthy());
+        let leader = world.leader();
+        let first_in_line = usize::from(leader == 0);
+        for (id, replica) in world.replicas.iter_mut().enumerate() {
+            replica.policy.peers.own.lacks_permit = do_all_lack || id == first_in_line;
+        }
+        assert_eq!(world.run(1_000), [], "seed {seed}");
+        world.replicas[leader].machine.is_dead = true;
+        let wins = world.run(15_000);
+        let is_right = matches!(wins[..], [(..=900, next)] if do_all_lack || next != first_in_line);
+        assert!(is_right, "seed {seed}: {wins:?}");
+    }
+}
+
+#[test]
 fn a_lost_site_is_followed_by_the_first_of_the_others_and_a_lost_leader_by_its_neighbour() {
     let as_expected = (0..4 * SEEDS).filter(|&seed| {
         let mut world = World::at_three_sites(seed);

@@ -1,4 +1,5 @@
-//! A leader gives up the lead: before it exits or is removed, or to bring two leaders to one site.
+//! A leader gives up the lead: before it exits or is removed, while it cannot serve, or to bring two
+//! leaders to one site.
 //!
 //! It takes no more writes, lets those in flight commit, and then tells the voters in its probes that
 //! it resigns. They ignore it at once, and hold an ordinary election. So no write is left in doubt,
@@ -23,7 +24,9 @@ const ELECTIONS: u32 = 4;
 const LEAST_APART: Duration = Duration::from_secs(2);
 const MOST_APART: Duration = Duration::from_secs(3_600);
 const APART_GROWTH: u32 = 4;
-const APART_POLL: Duration = Duration::from_millis(500);
+const POLL: Duration = Duration::from_millis(500);
+/// A leader with no permit has so many polls to get one, as when it has just started or woken.
+const POLLS_FOR_A_PERMIT: u32 = 4;
 
 pub async fn when_draining<M: Machine>(replica: &Replica<M>, hold: Hold) -> ! {
     hold.due().await;
@@ -49,6 +52,22 @@ pub async fn when_draining<M: Machine>(replica: &Replica<M>, hold: Hold) -> ! {
     }
 }
 
+/// A leader with no permit would stop a group whose other replicas could serve.
+pub async fn when_it_cannot_serve<M: Machine>(replica: &Replica<M>) -> ! {
+    let mut polls = 0;
+    loop {
+        sleep(POLL).await;
+        let is_in_the_way = replica.0.raft.is_leader()
+            && replica.0.elections.with(|it, _| it.peers.should_give_way());
+        polls = if is_in_the_way { polls + 1 } else { 0 };
+        if polls == POLLS_FOR_A_PERMIT {
+            tracing::warn!("handing the lead to a replica that has a lease");
+            hand_over(replica, None).await;
+            polls = 0;
+        }
+    }
+}
+
 /// Has another voter lead, if one can. It goes on to its end even if its caller gives up.
 pub async fn hand_over<M: Machine>(replica: &Replica<M>, successor: Option<MemberId>) -> bool {
     let (replica, patience) = (replica.clone(), ELECTIONS * replica.0.elections.election_time());
@@ -68,14 +87,14 @@ pub async fn to_join_ledger<M: Machine>(replica: &Replica<M>, net: &Net) -> ! {
     }
     let (mut joined, mut allowed, mut apart_for) = (None, LEAST_APART, Duration::ZERO);
     loop {
-        sleep(APART_POLL).await;
+        sleep(POLL).await;
         // The log's leader calls the ledger several times a second.
         let ledger = net.group(Role::Ledger).leader().filter(|_| replica.0.status.borrow().leading);
         let topology = net.topology();
         let site = ledger.as_ref().and_then(|name| topology.site(name));
         let successor =
             site.and_then(|site| replica.0.elections.with(|it, _| it.peers.successor_at(site)));
-        apart_for = successor.map_or(Duration::ZERO, |_| apart_for + APART_POLL);
+        apart_for = successor.map_or(Duration::ZERO, |_| apart_for + POLL);
         let due = if ledger == joined { allowed } else { LEAST_APART };
         if apart_for >= due {
             tracing::info!(site, "handing the lead to the site of Harrowgate's leader");
