@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, path::Path, time::Duration};
 
 use anstream::{eprintln, println};
 use anyhow::{bail, ensure};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use humantime::format_duration;
 use kestrel_client::Client;
 use kestrel_net::{Net, unix_ms};
@@ -71,8 +71,10 @@ impl Takeover<'_> {
         if self.flags.old_hosts_off {
             return Ok(());
         }
-        for folder in folders {
-            let over_ms = Extension::all_over_unix_ms(folder)?;
+        for (folder, begun) in
+            folders.iter().flat_map(|it| self.begins.iter().map(move |begun| (it, begun)))
+        {
+            let over_ms = Extension::all_over_unix_ms(folder, begun.role)?;
             ensure!(
                 over_ms <= unix_ms(),
                 "`kestrel replica confirm-epoch` has let the old hosts serve without the archive \
@@ -177,10 +179,16 @@ pub async fn confirm(
     let (net, mut answers) = (cluster.operator_net()?, Vec::new());
     let mut to_extend = Vec::from(groups);
     if extension.is_none() && !groups.is_empty() {
-        let is_extension_out = Extension::all_over_unix_ms(cluster.folder())? > unix_ms();
         let found = find_stores(&net).await;
-        let call = Confirm::InArchive { words: flags.words(), is_extension_out, found };
-        let told = join_all(groups.iter().map(|role| tell(&net, *role, &call))).await;
+        let confirm = async |role: &Role| {
+            let is_extension_out =
+                Extension::all_over_unix_ms(cluster.folder(), *role)? > unix_ms();
+            let (words, found) = (flags.words(), found.clone());
+            anyhow::Ok(
+                tell(&net, *role, &Confirm::InArchive { words, is_extension_out, found }).await,
+            )
+        };
+        let told = try_join_all(groups.iter().map(confirm)).await?;
         to_extend.clear();
         for (role, told) in groups.iter().zip(told) {
             let is_away = |it: &Told| matches!(it.1, Ok(Err(Unconfirmed::ArchiveAway(_))));
@@ -193,7 +201,7 @@ pub async fn confirm(
     if !to_extend.is_empty() {
         let length = extension.unwrap_or(USUAL_EXTENSION);
         let extension = Extension::new(unix_ms(), length);
-        extension.record(cluster.folder())?;
+        extension.record(cluster.folder(), &to_extend)?;
         let call = Confirm::For(extension);
         let told = join_all(to_extend.iter().map(|role| tell(&net, *role, &call))).await;
         for (role, told) in to_extend.into_iter().zip(told) {
@@ -276,7 +284,7 @@ pub async fn confirm_once_started(
             sleep(POLL).await;
         }
     };
-    let served = futures::future::try_join_all(groups.iter().map(|it| until_served(client, *it)));
+    let served = try_join_all(groups.iter().map(|it| until_served(client, *it)));
     tokio::select! { failed = keep_confirming => return failed, served = served => served? };
     println!(
         "It serves without the archive for {}. `kestrel replica confirm-epoch --for TIME` extends that.",

@@ -198,12 +198,12 @@ impl<M: Machine> Keeper<M> {
     }
 
     async fn confirm(self: Arc<Self>, call: Confirm) -> Result<Result<(), Unconfirmed>, CallError> {
-        let folder = self.node.data_dir.clone();
+        let (folder, group) = (self.node.data_dir.clone(), self.node.role);
         let failed = |error: SetupError| CallError::Unavailable(error.to_string());
         Ok(match call {
             Confirm::InArchive { .. } if !self.is_in_touch() => Err(Unconfirmed::OutOfTouch),
             Confirm::InArchive { words, is_extension_out, found } => {
-                let over_ms = blocking(move || Extension::all_over_unix_ms(&folder)).await;
+                let over_ms = blocking(move || Extension::all_over_unix_ms(&folder, group)).await;
                 let is_its_own = over_ms.map_err(failed)? > unix_ms();
                 match is_extension_out && !is_its_own && !words.old_hosts_off {
                     true => Err(Unconfirmed::OldHostsMayServe),
@@ -213,7 +213,7 @@ impl<M: Machine> Keeper<M> {
             Confirm::For(_) if self.is_waiting_out() => Err(Unconfirmed::OldHostsMayServe),
             Confirm::For(extension) => {
                 // `kestrel replica recover --config` may see no other folder.
-                blocking(move || extension.record(&folder)).await.map_err(failed)?;
+                blocking(move || extension.record(&folder, &[group])).await.map_err(failed)?;
                 self.extend(extension)
             }
         })
