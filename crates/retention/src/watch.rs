@@ -14,7 +14,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::sharing::Sharing;
+use crate::{Lineage, epochs::Timeline, sharing::Sharing, twins::Lookout};
 
 /// How often a leader stores what its group has gained.
 pub const PIECE_INTERVAL: Duration = Duration::from_secs(2);
@@ -24,6 +24,9 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const SHARING_INTERVAL: Duration = Duration::from_secs(10);
 /// How long a node that does not answer keeps a new leader's status pending.
 const SHARING_WAIT: Duration = Duration::from_secs(5);
+
+const TWIN: &str = "another cluster runs on copies of its folders, so TWO CHAINS may be serving. Power \
+    off the one that is not the chain, and then run `kestrel bootstrap --replace` on the other";
 
 /// What a leader's uploads and checks have found.
 #[derive(Default)]
@@ -43,6 +46,7 @@ struct Found {
     upload: Option<String>,
     check: Option<String>,
     manifest: Option<String>,
+    has_twin: bool,
     /// Why each kind of object is not being copied to the second store.
     copies: BTreeMap<&'static str, Option<String>>,
 }
@@ -55,6 +59,7 @@ impl Default for Found {
             upload: None,
             check: None,
             manifest: None,
+            has_twin: false,
             copies: BTreeMap::new(),
         }
     }
@@ -88,32 +93,40 @@ impl Watch {
     pub async fn run<M: Machine>(&self, node: &Node, replica: &Replica<M>) -> ! {
         tokio::select! {
             never = self.report(node, replica) => never,
+            never = self.look_for_a_twin(node, replica) => never,
             never = self.check_sharing(node, replica), if node.role == Role::Log => never,
         }
     }
 
     async fn check_sharing<M: Machine>(&self, node: &Node, replica: &Replica<M>) -> ! {
-        let mut status = replica.status();
-        while let Ok(term) = status.wait_for(|it| it.leading).await.map(|it| it.term) {
+        in_each_term(replica, |term| async move {
             self.sharing.forget();
-            let check = async {
-                loop {
-                    let mut round = pin!(self.sharing.check(node));
-                    let has_ended = timeout(SHARING_WAIT, &mut round).await.is_ok();
-                    *self.compared_in.lock() = Some(term);
-                    if !has_ended {
-                        round.await;
-                    }
-                    sleep(SHARING_INTERVAL).await;
-                    replica.status().wait_for(|it| it.leading).await.ok();
+            loop {
+                let mut round = pin!(self.sharing.check(node));
+                let has_ended = timeout(SHARING_WAIT, &mut round).await.is_ok();
+                *self.compared_in.lock() = Some(term);
+                if !has_ended {
+                    round.await;
                 }
-            };
-            tokio::select! {
-                () = check => {}
-                () = async { _ = status.wait_for(|it| it.term != term).await } => {}
+                rest(replica, SHARING_INTERVAL).await;
             }
-        }
-        pending().await
+        })
+        .await
+    }
+
+    async fn look_for_a_twin<M: Machine>(&self, node: &Node, replica: &Replica<M>) -> ! {
+        in_each_term(replica, |_| async {
+            let Some(chain) = node.open_archive().ok().flatten() else { return };
+            let own = Timeline { role: node.role, lineage: Lineage::of(replica) };
+            let (chain, mut lookout) = (chain.first().apart(), Lookout::new(own));
+            loop {
+                // The uploads report an archive that is away.
+                lookout.look(&chain).await.ok();
+                self.found.send_modify(|found| found.has_twin = lookout.sees_a_twin());
+                rest(replica, PIECE_INTERVAL).await;
+            }
+        })
+        .await
     }
 
     async fn report<M: Machine>(&self, node: &Node, replica: &Replica<M>) -> ! {
@@ -140,7 +153,9 @@ impl Watch {
             node.health.set_age("archiveLagMs", Some(found.current_at.elapsed()));
             let behind = Some(found.current_at.elapsed()).filter(|it| *it > RESTORE_LOSS);
             let behind = behind.map(|it| format!("it is {} s behind", it.as_secs()));
-            let problem = found.upload.or(found.check).or(behind).or(found.manifest).or(unshared);
+            let twin = found.has_twin.then(|| TWIN.to_owned());
+            let problem =
+                twin.or(found.upload).or(found.check).or(behind).or(found.manifest).or(unshared);
             let problem = problem
                 .map(|why| format!("the {} cannot be restored from the archive: {why}", node.role));
             failing.set(u8::from(problem.is_some()));
@@ -154,4 +169,30 @@ impl Watch {
             node.health.set("archivePending", is_pending.then_some(true));
         }
     }
+}
+
+/// Starts `work` anew in each term that this replica leads. A stall does not end it.
+async fn in_each_term<M: Machine, Work: Future<Output = ()>>(
+    replica: &Replica<M>,
+    work: impl Fn(u64) -> Work,
+) -> ! {
+    let mut status = replica.status();
+    while let Ok(term) = status.wait_for(|it| it.leading).await.map(|it| it.term) {
+        let work = async {
+            work(term).await;
+            pending().await
+        };
+        tokio::select! {
+            biased;
+            () = async { _ = status.wait_for(|it| it.term != term).await } => {}
+            () = work => {}
+        }
+    }
+    pending().await
+}
+
+/// Lasts at least for `time`, and until this replica leads.
+async fn rest<M: Machine>(replica: &Replica<M>, time: Duration) {
+    sleep(time).await;
+    replica.status().wait_for(|it| it.leading).await.ok();
 }
