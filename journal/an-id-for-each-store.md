@@ -30,6 +30,7 @@ A replica needs evidence that it could not have left itself.
 
 - **A claim could go astray too.** If a takeover's claim in one store landed in an empty place, the other store's copy hid that, and the wait began while the old hosts still renewed. A store now counts only if a later listing of it shows the claim.
 - **`confirm-epoch` made a store of every replica's unmounted folder,** since each replica recorded the word wherever it looked. The command now first asks where any replica finds the stores.
+- **An upload to an empty place counted as archived,** so a change of key was answered as safe. That answer now also needs the store's ID.
 - **A refusal in `confirm-epoch` is not enough** for [a restored chain at an empty store](bugs/a-confirmation-started-a-second-chain.md), so the takeover itself has that rule.
 
 It deletes `is_blank`, `Book::has_settled`, `Book::has_any_claim` and the check that a grant has a claim beside it.
@@ -43,7 +44,9 @@ It deletes `is_blank`, `Book::has_settled`, `Book::has_any_claim` and the check 
 ## What is left
 
 - Replicas of earlier releases still write epochs astray, and this release would take those for a store's.
+- Uploads still go to an empty place, while `kestrel status` fails. The leaders store the pieces again once the real store is back. To hold every put back would take a listing for each.
 - A copy of a store has its ID. The manual says to delete `epochs/` from one that is retired.
+- A chain's first second store is whichever place a replica finds first, even an unmounted folder.
 - An operator who confirms an empty place for a chain that has served is believed.
 
 ## How it is checked

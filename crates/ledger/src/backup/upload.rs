@@ -49,7 +49,7 @@ pub(crate) async fn keep_current(node: &Node, replica: &Replica<Ledger>, archive
     let (replica, shared, log_reach) = (replica.clone(), Mutex::default(), Listener::default());
     // Replacing a lost piece or snapshot must not wait for the second store.
     let (both, archive) = (&archive, archive.first());
-    let rounds = Rounds::serve(&node.net, &replica);
+    let rounds = Rounds::serve(node, &replica);
     let backing_up = BackingUp { archive, replica, origin, watch, shared, log_reach, rounds };
     let copy = || keep_copies((both, origin), &backing_up.replica, &backing_up.watch);
     tokio::select! {

@@ -54,5 +54,5 @@ pub use register::{Epochs, Extents, Past};
 pub use store::{
     ClaimError, OBJECTION_WAIT, check_for_objections, confirm, epochs_archive, read, reserve,
 };
-pub use store_id::give_id;
+pub use store_id::{give_id, list_if_own};
 pub use tenure::Own;

@@ -56,6 +56,12 @@ pub(super) fn has_id(names: &Names) -> bool {
     id(names).is_some()
 }
 
+/// Lists the first store, and fails if it may be the wrong place.
+pub async fn list_if_own(store: &impl Store) -> Result<BTreeSet<String>, Error> {
+    let names = Some(list_first(store).await?).filter(has_id);
+    names.ok_or_else(|| Error::Unavailable("it has no record of this chain's epochs".into()))
+}
+
 /// Makes this place one of the chain's stores, at an operator's word.
 pub async fn give_id(store: &impl Store) -> Result<(), Error> {
     if !has_id(&store.names().await?) {

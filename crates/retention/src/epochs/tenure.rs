@@ -102,11 +102,8 @@ impl Tenure {
     }
 
     async fn refresh(&mut self, store: &impl Store) -> Result<(), Error> {
-        let names = store_id::list_first(store).await?;
-        // This may be the wrong place, which would hide from a leader that it has been replaced.
-        if !store_id::has_id(&names) {
-            return Err(Error::Unavailable("it has no record of this chain's epochs".into()));
-        }
+        // The wrong place would hide from a leader that it has been replaced.
+        let names = store_id::list_if_own(store).await?;
         if names == self.names && self.looks_left > 0 {
             self.looks_left -= 1;
             return Ok(());

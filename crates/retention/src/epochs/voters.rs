@@ -29,6 +29,10 @@ pub(super) async fn latest(
     let Some(index) = indexes.max() else { return Ok(None) };
     match store.get(format!("{prefix}{index}")).await {
         Err(error) if error.is_loss() => Ok(None),
+        // The listing may be another place's, and the voters must not be written to this one.
+        Ok(None) => {
+            Err(Error::Unavailable(format!("epochs/{prefix}{index} vanished while it was read")))
+        }
         read => Ok(read?.and_then(|bytes| Some(checked::decode(&bytes).ok()?.value))),
     }
 }
