@@ -1,6 +1,6 @@
 # A replica with no lease led, and stopped its group
 
-- **Topic:** Operating
+- **Topic:** Replicas, disks and clocks
 
 **Found by** a model that tested upgrades from release 0.5.0.
 

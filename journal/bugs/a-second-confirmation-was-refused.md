@@ -1,6 +1,6 @@
 # A second `confirm-epoch` refused the group that the first had missed
 
-- **Topic:** Operating
+- **Topic:** The operator's tools and the manual
 
 **Found by** a model that ran the older reproductions on a new build.
 
