@@ -270,6 +270,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | [a-second-officer](a-second-officer.md) | An approver from genesis agrees to each pay-in and pay-out, and the audit reads all statements up to one moment. | Its lost token, and upgraded chains: [appointing-an-officer](appointing-an-officer.md) |
 | [a-second-store](a-second-store.md) | Decay is bounded by the age of the oldest check, and mended from a second store. |  |
 | [amounts-that-iso-cannot-write](amounts-that-iso-cannot-write.md) | Genesis can refuse fine amounts. Elsewhere camt fails, or on request books the steps between rounded balances. |  |
+| [an-id-for-each-store](an-id-for-each-store.md) | Only a place with an ID gives a lease. An ID is two objects, so no stray write can make one. |  |
 | [appointing-an-officer](appointing-an-officer.md) | The deployment's authority appoints an officer. Takeovers need both officers, and every privileged act is a row. |  |
 | [archiving-is-judged-by-progress](archiving-is-judged-by-progress.md) | Ages are computed when the status is read, so work that hangs fails. |  |
 | [audit-and-page](audit-and-page.md) | The audit counts for itself and reconciles two records, and the page stays cheap. |  |
@@ -355,6 +356,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A backup failed when its source died during the download](bugs/a-backup-died-with-its-source.md)
 - [A backup alone gave back no receipts of its window](bugs/a-backup-without-its-receipts.md)
 - [A backup restored a chain that could never move](bugs/a-backup-without-the-state.md)
+- [`confirm-epoch` on an empty store started a second chain](bugs/a-confirmation-started-a-second-chain.md)
 - [A segment that was cut short at a restore could not be put back](bugs/a-cut-segment-could-not-be-put-back.md)
 - [A drill, or a restore that was given up, took over the archive](bugs/a-drill-took-over-the-archive.md)
 - [A dry run, or a start that failed, converted an earlier release's folder](bugs/a-dry-run-converted-the-folder.md)
@@ -374,6 +376,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [One missing old segment cost a restore every later block](bugs/a-missing-segment-cost-all-later-blocks.md)
 - [A move of the archive that missed one host went unseen](bugs/a-move-of-the-archive-missed-a-host.md)
 - [A move of the archive that misses every rpc node goes unseen](bugs/a-move-of-the-archive-missed-the-rpc-nodes.md)
+- [A participant's old key came back, and nobody had been warned](bugs/a-participants-old-key-came-back.md)
 - [A reclaimed token was acknowledged before the archive had it](bugs/a-reclaimed-token-was-answered-before-its-upload.md)
 - [A recovery without the archive stopped no old hosts](bugs/a-recovery-without-the-archive-stopped-nobody.md) (overturned by: [the lease](a-lease-from-the-archive.md), which replaces this guard)
 - [A restore's plan took rejected commits for blocks](bugs/a-rejected-commit-counted-as-a-block.md)
@@ -416,6 +419,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [After going back to 0.2.0, that release could not restore from the archive](bugs/going-back-broke-the-old-restore.md)
 - [A `reopen` that was held up skipped the next review](bugs/held-up-reopen.md)
 - [A forced recovery of the log got an honest builder barred](bugs/honest-builder-barred.md)
+- [Nothing noticed a cluster that ran on copied folders](bugs/nothing-noticed-a-copied-cluster.md)
 - [A restore lost a minute of accepted transactions, and said nothing](bugs/nothing-witnessed-the-log.md)
 - [Harrowgate went on from old disks although a follower could prove the loss](bugs/old-disks-with-a-witness.md)
 - [Old folders that merely ran again took the chain's place](bugs/old-folders-took-the-chains-place.md)
@@ -443,6 +447,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A verifier went on signing with a key that a recovery had undone](bugs/undone-confirmer-key.md)
 - [A wrong wall clock let an order to force a recovery overwrite later data](bugs/wall-clocks-fooled-an-order-to-force.md) (overturned by: The fix: [one-way-to-recover](one-way-to-recover.md))
 - [What a restore with no witness cannot know](bugs/what-a-restore-cannot-know.md)
+- [Replaced hosts that woke served out their lease](bugs/woken-hosts-served-out-their-lease.md)
 - [Replaced hosts still served when they woke](bugs/woken-hosts-still-served.md) (overturned by: [the lease](a-lease-from-the-archive.md), which replaces this guard)
 - [A restore, empty replicas and quick reboots took wrong clocks as true](bugs/wrong-clocks-were-taken-as-true.md)
 
@@ -458,6 +463,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A leader that reached one follower of four stopped a healthy majority](bugs/a-half-cut-leader.md)
 - [A hole in the file of votes kept a group down after a power cut](bugs/a-hole-in-the-file-of-votes.md)
 - [A clock's leap is taken if every machine has rebooted](bugs/a-leap-after-every-machine-rebooted.md)
+- [A replica with no lease led, and stopped its group](bugs/a-leaseless-leader-stopped-its-group.md)
 - [A log booted behind Harrowgate](bugs/a-log-booted-behind-harrowgate.md)
 - [Rejoining raised the mark past the disk](bugs/a-mark-past-the-disk.md)
 - [A new leader forgot that the other group had run](bugs/a-new-leader-forgot-the-other-group.md)
@@ -543,9 +549,10 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [Claims trusted the bucket's conditional put](bugs/claims-trusted-the-conditional-put.md)
 - [First tokens move cash until version 5 is active](bugs/first-tokens-work-before-the-activation.md) (overturned by: [init-holds-no-secret](init-holds-no-secret.md), which ends what stayed open)
 - [A missing object could look like an outage of the bucket](bugs/forbidden-or-missing.md)
+- [Calls that a store never answered outlasted the lease](bugs/lost-calls-outlasted-the-lease.md)
 - [`status` passed while missing segments waited to be mended](bugs/missing-segments-were-mended-in-silence.md)
 - [With no archive, a new node could not say that a hash is unknown](bugs/no-archive-no-unknown-hash.md)
-- [One stray write made an empty folder the archive](bugs/one-stray-write-seeded-an-empty-archive.md)
+- [One stray write made an empty folder the archive](bugs/one-stray-write-seeded-an-empty-archive.md) (overturned by: [an ID for each store](an-id-for-each-store.md), which replaces its rule for what counts as a store)
 - [Reads of old rows hung a restored ledger](bugs/reads-of-old-rows-hung-a-restored-ledger.md)
 - [`kestrel status` forgot its problems in a stall](bugs/status-forgot-its-problems-in-a-stall.md)
 - [`status` passed over a damaged segment for hours](bugs/status-passed-over-a-damaged-segment.md)
@@ -824,6 +831,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A change that was never sent "may or may not have applied"](bugs/a-change-that-was-never-sent.md)
 - [A long doubt excused any `nonce_gap`](bugs/a-long-doubt-excused-any-nonce-gap.md)
 - [A replacement on the same host could not be finished](bugs/a-replacement-on-the-same-host.md)
+- [A second `confirm-epoch` refused the group that the first had missed](bugs/a-second-confirmation-was-refused.md)
 - [The audit of a second drill reported a fork](bugs/a-second-drills-audit.md)
 - [A stalled command saw every node down](bugs/a-stalled-command-saw-every-node-down.md)
 - [A variable overrode `--cluster`](bugs/a-variable-overrode-the-cluster.md)

@@ -18,4 +18,4 @@
 
 **What is left.** Both clusters serve until the operator stops one.
 
-**The tests.** `status_fails_for_as_long_as_a_log_runs_on_a_copy_of_its_folder`. `a_log_on_a_copy_of_its_folder_does_not_serve_beside_the_chain` is expected to fail.
+**The tests.** `status_fails_for_as_long_as_a_log_runs_on_a_copy_of_its_folder`. `tests/known-issues` shows what is left.
