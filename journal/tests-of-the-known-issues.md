@@ -64,5 +64,5 @@ The price is that CI does not notice when a bug is fixed, or when a test rots. S
 Most bugs show on one replica of each group, with a test build. Three did not show at first:
 
 - viem did not take another payment's receipt, since our examples' chain sets `supportsTransactionReplacementDetection: false`. That is now the advice in the known issues.
-- Payments did not expire after the provers' return when only one payment had missed. The test needs a steady load, and two misses.
+- Payments did not expire after the provers' return when only one payment had missed. It took a steady load, and two misses. That bug has since been fixed.
 - A generator reported no false breach at 50 payments a second with proofs of 0.3 s. It does at 200 a second with proofs of 1 s.

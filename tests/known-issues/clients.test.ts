@@ -1,93 +1,53 @@
-// Open bugs that stock clients meet.
+// Open bugs that clients meet.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
 import { writeFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { FetchRequest, JsonRpcProvider } from "ethers";
-import { kestrelTransport } from "kestrel-client/viem";
-import { createPublicClient, http } from "viem";
+import { Connection, Payer, type Store, StoreIsBehind } from "kestrel-client";
+import { createPublicClient, http, parseTransaction } from "viem";
 import { GATEWAY } from "../../examples/typescript/kestrel.ts";
 import { PAYEE } from "../clients/fixtures.ts";
-import { eventually, request } from "../devnet.ts";
-import { startHaproxy } from "../proxy/haproxy.ts";
-import { ask, kill, ready, signal, startChain, wallet, withdrawing } from "./chain.ts";
+import { type Asked, forward, serve } from "../clients/proxy.ts";
+import { eventually } from "../devnet.ts";
+import { ask, kill, ready, startChain, wallet, withdrawing } from "./chain.ts";
 import { knownIssues, need } from "./expected.ts";
 
+const storeOf = (saved = new Map<string, string>()): Store => ({
+  get: async (key) => saved.get(key),
+  add: async (key, value) => saved.get(key) ?? (saved.set(key, value), value),
+});
+
 knownIssues("clients", {
-  async "a filter keeps its changes if the poll's WebSocket closes before the reply"(t) {
-    const chain = await startChain(t);
-    const [rpc, ledger] = [chain.nodes("rpc"), chain.nodes("ledger")];
-    const newFilter = () => chain.read("eth_newFilter", [{ address: GATEWAY }]);
-    const filters = await Promise.all(Array.from({ length: 100 }, newFilter));
-    await chain.pay(wallet(0), withdrawing(await chain.allocate("5")));
-    await kill(ledger);
-    // The node learns that its checks of the head fail, and stops waiting for them.
-    for (const end = Date.now() + 5000; Date.now() < end; await sleep(100))
-      await ask(chain.url, "eth_blockNumber");
-
-    let replies = 0;
-    const sockets = filters.map(() => new WebSocket(chain.wsUrl));
-    sockets.forEach((socket) => (socket.onmessage = () => replies++));
-    await Promise.all(sockets.map((socket) => once(socket, "open")));
-    signal(rpc, "SIGSTOP");
-    await sleep(100);
-    sockets.forEach((it, i) =>
-      it.send(JSON.stringify(request("eth_getFilterChanges", filters[i]))),
-    );
-    await sleep(900);
-    sockets.forEach((socket) => socket.close());
-    await sleep(500);
-    signal(rpc, "SIGCONT");
-    await sleep(2000);
-    chain.start(ledger);
-    await ready(chain.cluster.nodes);
-
-    let skipped = 0;
-    for (const filter of filters) {
-      const poll = async () => (await chain.read("eth_getFilterChanges", [filter])).length;
-      if ((await poll()) + (await poll()) === 0) skipped++;
-    }
-    need(replies === 0, "no poll to be answered");
-    assert.equal(skipped, 0, `${skipped} of 100 filters never gave their event`);
-  },
-
-  async "a package's watcher that starts in an outage hears the events after it"(t) {
-    const chain = await startChain(t);
-    const [allocation, ledger] = [await chain.allocate("5"), chain.nodes("ledger")];
-    await kill(ledger);
+  async "firstNonce keeps a quick failover to an old copy of the store from paying twice"(t) {
+    const chain = await startChain(t, { "proof-latency": "1s", "settle-within": "8s" });
+    const [account, saved] = [wallet(0), new Map<string, string>()];
+    let delayed: Asked | undefined;
+    const slow = await serve(t, (asked) => {
+      const isSend = asked.method.startsWith("eth_sendRawTransaction");
+      if (!isSend || parseTransaction(asked.params[0]).nonce !== 1)
+        return forward(chain.url, asked);
+      delayed = asked;
+      return "reset";
+    });
+    const old = new Payer(new Connection(slow), account, storeOf(saved), { firstNonce: 0 });
+    await old.createStore();
+    const [copy, rent] = [storeOf(new Map(saved)), { to: PAYEE, value: 100n } as const];
+    // The first payment expires, and so frees its nonce while the second is on its way.
+    await kill(chain.nodes("prover"));
+    await old.pay("other", { to: wallet(1).address, value: 1n }, { timeoutMs: 2000 });
+    await old.pay("rent", rent, { timeoutMs: 2000 });
     await sleep(8000);
-    // These are the first calls of a watcher in viem 2.58.24. The version that we pin makes only the second.
-    const client = createPublicClient({ transport: kestrelTransport(chain.url) });
-    const making = client
-      .getBlockNumber()
-      .then(() => client.createEventFilter({ address: GATEWAY }));
-    making.catch(() => {});
-    await sleep(3000);
-    const hash = await chain.send(wallet(0), withdrawing(allocation));
-    await sleep(5000);
-    chain.start(ledger);
-    const [filter] = [await making, await chain.status(hash, /finalized/)];
-    const events = await client.getFilterChanges({ filter });
-    assert.ok(events.length > 0, "it never heard of a payment that was sent after it had started");
-  },
+    chain.start(chain.nodes("prover"));
+    const nonce = () => chain.read("eth_getTransactionCount", [account.address, "pending"]);
+    await eventually("a free nonce", async () => (await nonce()) === "0x0");
 
-  async "stock ethers hears events behind the shipped balancer, or an error"(t) {
-    const chain = await startChain(t, { rpcs: "2", "block-time": "2s" });
-    const proxy = await startHaproxy(chain.dir, chain.cluster.rpc, false, "30s");
-    const allocation = await chain.allocate("5");
-    const route = new FetchRequest(proxy.url);
-    route.getUrlFunc = FetchRequest.createGetUrlFunc({ agent: proxy.stranger(1).agent });
-    const provider = new JsonRpcProvider(route, undefined, { staticNetwork: true });
-    let [events, errors] = [0, 0];
-    await provider.on("error", () => errors++);
-    await provider.on({ address: GATEWAY }, () => events++);
-    await sleep(3000);
-    for (const index of [0, 1, 2, 3, 4]) await chain.pay(wallet(index), withdrawing(allocation));
-    await sleep(15_000);
-    provider.pause();
-    assert.ok(events === 5 || errors > 0, `it heard ${events} of 5 events, and no error`);
+    const next = new Payer(new Connection(chain.url), account, copy, { firstNonce: 0 });
+    await next.pay("rent", rent).catch((error) => need(error instanceof StoreIsBehind, error));
+    await forward(chain.url, need(delayed, "a send with the second nonce"));
+    await chain.pay(wallet(2), { to: wallet(1).address });
+    const paid = BigInt(await chain.read("eth_getBalance", [PAYEE, "latest"]));
+    assert.ok(paid <= 100n, `the payee has ${paid} of 100`);
   },
 
   async "stock ethers outlives a failed poll on a WebSocket"(t) {

@@ -4,8 +4,7 @@ import assert from "node:assert/strict";
 import type { TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Hex, toHex } from "viem";
-import { eventually } from "../devnet.ts";
-import { type Chain, ask, kill, ready, sign, signal, startChain } from "./chain.ts";
+import { type Chain, ask, kill, sign, signal, startChain } from "./chain.ts";
 import { wallet, withdrawing } from "./chain.ts";
 import { knownIssues, need } from "./expected.ts";
 
@@ -21,15 +20,14 @@ const startWithLimit = (t: TestContext, block: string, proof: string, limit: str
   });
 
 /** Does `work` while new wallets pay, five a second. Then counts how many of the payments expired. */
-async function whilePaying(chain: Chain, work: (forgetThoseSent: () => void) => Promise<unknown>) {
+async function whilePaying(chain: Chain, work: () => Promise<unknown>) {
   const sends: Promise<Hex | undefined>[] = [];
   const send = async (index: number) =>
     (await ask(chain.url, "eth_sendRawTransaction", [(await sign(wallet(index))).raw])).result;
   const paying = setInterval(() => sends.push(send(10 + sends.length)), 200);
-  let first = 0;
-  await work(() => (first = sends.length)).finally(() => clearInterval(paying));
+  await work().finally(() => clearInterval(paying));
   let [accepted, expired] = [0, 0];
-  for (const hash of await Promise.all(sends.slice(first))) {
+  for (const hash of await Promise.all(sends)) {
     if (!hash) continue;
     accepted++;
     if ((await chain.status(hash, /finalized|refused/)).reason === "expired") expired++;
@@ -39,6 +37,17 @@ async function whilePaying(chain: Chain, work: (forgetThoseSent: () => void) => 
 }
 
 knownIssues("deadlines", {
+  async "a payment falls with an earlier one that expired behind a missing nonce"(t) {
+    const chain = await startWithLimit(t, "1s", "1s", "20s");
+    const first = await chain.send(wallet(0), { nonce: 1 });
+    await sleep(10_000);
+    const second = await chain.send(wallet(0), { nonce: 2 });
+    need((await chain.status(first, /refused/)).reason === "expired", "an expired payment");
+    for (const nonce of [0, 1]) await chain.send(wallet(0), { nonce, value: 2n });
+    const { status } = await chain.status(second, /finalized|refused/);
+    assert.equal(status, "refused", "it was made once its nonce had come");
+  },
+
   async "blocks_lost names no block that commits"(t) {
     const chain = await startWithLimit(t, "2s", "15s", "40s");
     const { id } = await chain.bank("bank-03", "allocate", "5", "--to=bank-02", "--drawer=any");
@@ -114,22 +123,6 @@ knownIssues("deadlines", {
       await chain.operator("freezeBank", { bank: "bank-01" });
     });
     need((await chain.updates("blocks_lost")).length, "a lost block");
-    assert.equal(expired, 0, summary);
-  },
-
-  async "payments that are accepted after every prover is back are made"(t) {
-    const chain = await startWithLimit(t, "2s", "15s", "40s");
-    const deadlines = async () => (await chain.read("kestrel_getPipeline")).deadlines ?? {};
-    await kill(chain.nodes("prover"));
-    const { expired, summary } = await whilePaying(chain, async (forgetThoseSent) => {
-      await eventually("two misses", async () => (await deadlines()).misses >= 2);
-      await sleep(5000);
-      await eventually("a third come near", async () => (await deadlines()).leftMs < 13_000);
-      chain.start(chain.nodes("prover"));
-      await ready(chain.nodes("prover"));
-      forgetThoseSent();
-      await sleep(10_000);
-    });
     assert.equal(expired, 0, summary);
   },
 });

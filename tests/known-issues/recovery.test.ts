@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { cpSync, existsSync, mkdirSync, readFileSync, statSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { kestrelTransport } from "kestrel-client/viem";
 import { createPublicClient, createWalletClient, http, publicActions } from "viem";
 import { GATEWAY, kestrel } from "../../examples/typescript/kestrel.ts";
 import { freePort } from "../clients/clients.ts";
@@ -91,10 +90,10 @@ knownIssues("recovery", {
     assert.equal(state, "live", `the allocation is ${state}`);
   },
 
-  async "viem does not call a payment that a restore lost a success"(t) {
+  async "stock viem does not call a payment that a restore lost a success"(t) {
     const chain = await startChain(t, { "block-time": "2s" });
     const usual = { ...kestrel, supportsTransactionReplacementDetection: true };
-    const options = { account: wallet(1), chain: usual, transport: kestrelTransport(chain.url) };
+    const options = { account: wallet(1), chain: usual, transport: http(chain.url) };
     const viem = createWalletClient(options).extend(publicActions);
     await chain.pay(wallet(0));
     await kill(chain.nodes("prover"));
