@@ -315,8 +315,8 @@ async fn folders_from_before_a_restore_that_merely_run_again_do_not_take_the_cha
     until_archived(&net).await;
     net.kill("ledger-1").await;
     keep_disk(&ledger);
-    // The log archives the records of the ledger's last blocks.
-    tokio::time::sleep(RESTORE_LOSS / 2).await;
+    // The log archives the records of the ledger's last blocks. Its next piece may be older.
+    witnesses::until_more_objects(&net, "/log/tail/", 2).await;
     destroy(&mut net).await;
     bring_back(&mut net, &[]).await;
     tokio::time::sleep(RESTORE_LOSS + Duration::from_secs(3)).await;

@@ -35,7 +35,7 @@ async fn run_longer_than_a_restore_may_lose(net: &Devnet) {
     pay(&net.client, DEV_KEYS[0], Address::repeat_byte(1)).await;
 }
 
-async fn until_more_objects(net: &Devnet, part: &str, more: usize) {
+pub(super) async fn until_more_objects(net: &Devnet, part: &str, more: usize) {
     let count = objects(net, part).len() + more;
     eventually(part, async || (objects(net, part).len() >= count).then_some(())).await;
 }
