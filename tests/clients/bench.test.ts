@@ -263,15 +263,18 @@ interface Answer {
 }
 
 /** A starved node may say to ask again, or give up holding a receipt. No scene has such a line. */
-function isPassing({ method }: Call, { result, error }: Answer) {
+function isPassing({ method }: Call, { result, error }: Answer, askedAt: number) {
   if (error) return error.code === -32002 || /^(busy|in doubt)/.test(error.message);
-  return method === "eth_getTransactionReceipt" ? result === null : result?.overloaded === true;
+  if (method !== "eth_getTransactionReceipt") return result?.overloaded === true;
+  const wasSlow = tick() - askedAt > POLL_MS || stalls.some(([, end]) => end > askedAt - POLL_MS);
+  return result === null && wasSlow;
 }
 
 /** The node's first definite answer, as if it had been the first. It stops if the wallet hangs up. */
 async function askNode(url: string, call: Call, out: ServerResponse) {
+  const askedAt = tick();
   let answer: Answer = await post(url, call);
-  while (isPassing(call, answer) && !out.closed) {
+  while (isPassing(call, answer, askedAt) && !out.closed) {
     await sleep(50);
     answer = await post(url, call);
     if (!answer.error?.message.startsWith("already known")) continue;

@@ -19,7 +19,8 @@ const HEAD_START: Duration = Duration::from_secs(1);
 const REPEAT_PAUSE: Duration = Duration::from_millis(50);
 const ID: u64 = 1;
 /// `unavailable` and an internal error. Neither tells whether the call took effect.
-const IN_DOUBT: [i64; 2] = [-32010, -32603];
+const IN_DOUBT: [i64; 2] = [-32010, INTERNAL];
+const INTERNAL: i64 = -32603;
 /// `busy` and `unauthenticated`. They speak of one attempt, and say nothing of another.
 const TURNED_AWAY: [i64; 2] = [BUSY, UNAUTHENTICATED];
 const BUSY: i64 = -32005;
@@ -45,18 +46,31 @@ pub enum ClientError {
     Unexpected { method: String, cause: serde_json::Error },
 }
 
-impl ClientError {
+/// Given how long ago a call began, whether to make it again.
+pub type Patience = fn(Duration) -> bool;
+
+/// What a call's tries have shown, besides the last one's error.
+#[derive(Default)]
+struct Tries {
+    /// A copy may have taken effect.
+    is_in_doubt: bool,
+    /// A node has given an internal error or a malformed reply, which no wait explains.
+    has_met_a_fault: bool,
+}
+
+impl Tries {
     /// Whether the API tells a client to make the same call again.
-    fn says_to_repeat(&self) -> bool {
-        match self {
-            Self::Unreachable { last, .. } => !last.starts_with("already known"),
-            Self::InDoubt { .. } => true,
-            Self::Refused(it) if it.code == CANNOT_TELL => it.data["reason"] != "damaged",
-            Self::Refused(it) => {
+    fn may_repeat_after(&self, error: &ClientError) -> bool {
+        let will_pass = match error {
+            ClientError::Unreachable { last, .. } => !last.starts_with("already known"),
+            ClientError::InDoubt { .. } => true,
+            ClientError::Refused(it) if it.code == CANNOT_TELL => it.data["reason"] != "damaged",
+            ClientError::Refused(it) => {
                 it.code == BUSY && (it.data["reason"] == "busy" || it.message.starts_with("busy"))
             }
-            Self::Unexpected { .. } => false,
-        }
+            ClientError::Unexpected { .. } => false,
+        };
+        will_pass && !self.has_met_a_fault
     }
 }
 
@@ -111,8 +125,7 @@ pub struct JsonRpc {
     preferred: Arc<Mutex<[String; 2]>>,
     /// The key that signs its tokens for rpc nodes, and the chain's ID.
     viewer: Option<(B256, u64)>,
-    /// For how long a call that has no definite answer is made again.
-    patience: Duration,
+    patience: Patience,
 }
 
 impl JsonRpc {
@@ -132,7 +145,7 @@ impl JsonRpc {
     fn with(http: reqwest::ClientBuilder) -> anyhow::Result<Self> {
         let http =
             http.no_proxy().connect_timeout(CONNECT_TIMEOUT).timeout(CALL_TIMEOUT).build()?;
-        Ok(Self { http, preferred: Arc::default(), viewer: None, patience: Duration::ZERO })
+        Ok(Self { http, preferred: Arc::default(), viewer: None, patience: |_| false })
     }
 
     /// For a private chain.
@@ -140,8 +153,8 @@ impl JsonRpc {
         Self { viewer: Some((key, chain_id)), ..self.clone() }
     }
 
-    /// Its calls are repeated unchanged while the API says to, until `patience` has passed.
-    pub fn repeating_for(&self, patience: Duration) -> Self {
+    /// Its calls are repeated unchanged while the API says to, and `patience` agrees.
+    pub fn repeating_while(&self, patience: Patience) -> Self {
         Self { patience, ..self.clone() }
     }
 
@@ -166,7 +179,7 @@ impl JsonRpc {
         })
     }
 
-    /// The first definite answer. It asks each endpoint once, unless it is [`Self::repeating_for`].
+    /// The first definite answer. It asks each endpoint once, unless it is [`Self::repeating_while`].
     pub async fn call<T: DeserializeOwned>(
         &self,
         urls: &[String],
@@ -174,10 +187,10 @@ impl JsonRpc {
         method: &str,
         params: Value,
     ) -> Result<T, ClientError> {
-        let end = Instant::now() + self.patience;
+        let (began, mut tries) = (Instant::now(), Tries::default());
         loop {
-            match self.call_each(urls, token, method, &params).await {
-                Err(error) if error.says_to_repeat() && Instant::now() < end => {}
+            match self.call_each(urls, token, method, &params, &mut tries).await {
+                Err(it) if tries.may_repeat_after(&it) && (self.patience)(began.elapsed()) => {}
                 answer => return answer,
             }
             tokio::time::sleep(REPEAT_PAUSE).await;
@@ -195,6 +208,7 @@ impl JsonRpc {
         token: Option<&str>,
         method: &str,
         params: &Value,
+        Tries { is_in_doubt, has_met_a_fault }: &mut Tries,
     ) -> Result<T, ClientError> {
         let is_read = token.is_some() && params[0].get("commandId").is_none();
         // Only a refusal that Harrowgate has recorded under a command's ID also ends its other copies.
@@ -209,7 +223,9 @@ impl JsonRpc {
         let mut untried = (first..urls.len()).chain(0..first);
         let mut attempts = FuturesUnordered::new();
         let (method, mut last) = (method.to_owned(), "there are none".to_owned());
-        let (mut is_in_doubt, mut turned_away) = (false, None);
+        // Only a command's earlier copy changes what a refusal of this one means.
+        *is_in_doubt &= token.is_some() && !is_read;
+        let mut turned_away = None;
         loop {
             if let Some(index) = untried.next() {
                 let mut request = self.http.post(&urls[index]).json(&body);
@@ -229,6 +245,7 @@ impl JsonRpc {
             };
             let Some((index, sent)) = ended else { break };
             let is_unsent = sent.as_ref().is_err_and(|it| it.is_connect() || it.is_builder());
+            let status = sent.as_ref().ok().map(|reply| reply.status().as_u16());
             // No other attempt starts while a reply arrives, since it would share the same link.
             match async { answer(sent?).await }.await {
                 Ok(Ok(result)) => {
@@ -243,7 +260,8 @@ impl JsonRpc {
                     return Err(ClientError::Refused(error));
                 }
                 Ok(Err(error)) if IN_DOUBT.contains(&error.code) => {
-                    (is_in_doubt, last) = (true, error.message);
+                    *has_met_a_fault |= error.code == INTERNAL;
+                    (*is_in_doubt, last) = (true, error.message);
                 }
                 Ok(Err(error)) if token.is_none() && error.code == CANNOT_TELL => {
                     turned_away = Some(error);
@@ -253,23 +271,25 @@ impl JsonRpc {
                     return Err(ClientError::Refused(error));
                 }
                 Ok(Err(error))
-                    if is_for_one_attempt(&error) && (is_in_doubt || !attempts.is_empty()) =>
+                    if is_for_one_attempt(&error) && (*is_in_doubt || !attempts.is_empty()) =>
                 {
                     turned_away = Some(error);
                 }
                 Ok(Err(error)) => return Err(ClientError::Refused(error)),
                 // An endpoint that is down says less than one that took the call.
-                Err(_) if is_unsent && is_in_doubt => {}
+                Err(_) if is_unsent && *is_in_doubt => {}
                 Err(error) => {
-                    is_in_doubt |= !is_unsent;
+                    *is_in_doubt |= !is_unsent;
+                    *has_met_a_fault |=
+                        matches!(status, Some(200 | 500)) && !error.is::<reqwest::Error>();
                     last = format!("{error:#}");
                 }
             }
         }
         Err(match turned_away {
-            Some(error) if !is_in_doubt => ClientError::Refused(error),
+            Some(error) if !*is_in_doubt => ClientError::Refused(error),
             Some(refusal) => ClientError::InDoubt { method, refusal },
-            None => ClientError::Unreachable { method, last, was_sent: is_in_doubt },
+            None => ClientError::Unreachable { method, last, was_sent: *is_in_doubt },
         })
     }
 
@@ -357,11 +377,13 @@ mod tests {
             (saying(-32005, "busy: ask again shortly", ""), true),
             (saying(-32010, "in doubt", ""), true),
             (saying(-32002, "no good copy", "damaged"), false),
+            (saying(-32603, "internal error", ""), false),
+            (json!({}), false),
             (saying(-32005, "not reopened", "closed_for_review"), false),
             (saying(-32010, "already known", ""), false),
             (saying(-32003, "nonce too low", "nonce_too_low"), false),
         ] {
-            for patience in [Duration::ZERO, Duration::from_secs(600)] {
+            for patience in [|_| false, |_| true] as [Patience; 2] {
                 let reply = Arc::new(Mutex::new(first.clone()));
                 let router = Router::new().fallback(async move || {
                     Json(std::mem::replace(&mut *reply.lock().unwrap(), result("second")))
@@ -369,9 +391,9 @@ mod tests {
                 let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
                 let urls = [format!("http://{}", listener.local_addr().unwrap())];
                 tokio::spawn(axum::serve(listener, router).into_future());
-                let rpc = JsonRpc::new(None).unwrap().repeating_for(patience);
+                let rpc = JsonRpc::new(None).unwrap().repeating_while(patience);
                 let answer = rpc.call::<Value>(&urls, None, "method", json!([])).await;
-                assert_eq!(answer.is_ok(), is_repeated && !patience.is_zero(), "{first}");
+                assert_eq!(answer.is_ok(), is_repeated && patience(Duration::ZERO), "{first}");
             }
         }
     }

@@ -20,7 +20,7 @@ use kestrel_protocol::gateway;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
-pub use self::json_rpc::{ClientError, JsonRpc, RpcError};
+pub use self::json_rpc::{ClientError, JsonRpc, Patience, RpcError};
 pub use self::review_pass::ReviewPass;
 
 /// Enough for a transfer, or for one call to the gateway.
@@ -58,9 +58,9 @@ impl Client {
         Ok(Self { cluster: Arc::new(cluster), json_rpc })
     }
 
-    /// See [`JsonRpc::repeating_for`].
-    pub fn repeating_for(&self, patience: Duration) -> Self {
-        Self { cluster: self.cluster.clone(), json_rpc: self.json_rpc.repeating_for(patience) }
+    /// See [`JsonRpc::repeating_while`].
+    pub fn repeating_while(&self, patience: Patience) -> Self {
+        Self { cluster: self.cluster.clone(), json_rpc: self.json_rpc.repeating_while(patience) }
     }
 
     /// Calls Kestrel's JSON-RPC.

@@ -125,7 +125,7 @@ async fn certificates_are_warned_of_expire_and_are_renewed_with_no_restart() {
 
     certificates(&hosts, &["renew", "--valid-for", "2d"]).await.succeeded();
     copy_out_and_wait(&hosts, &cluster).await;
-    assert_eq!(hosts.status_saying("certificates renew").await.code, Some(1));
+    hosts.status_saying(Some(1), "certificates renew").await;
 
     // Files that are cut short, or are another node's, leave the last good ones in use.
     let nodes = hosts.root("replicas").join("nodes");

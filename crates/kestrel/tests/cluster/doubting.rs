@@ -120,5 +120,5 @@ async fn status_fails_while_an_rpc_node_cannot_use_the_second_store() {
     let client = client_of(cluster.clone());
     let problem = async || client.node_status(rpc).await?.details.remove("archiveProblem");
     eventually("the rpc node tries the store", problem).await;
-    assert_eq!(hosts.status_saying("unmounted").await.code, Some(1));
+    hosts.status_saying(Some(1), "unmounted").await;
 }

@@ -75,7 +75,7 @@ async fn an_rpc_node_serves_through_its_notice_and_stops_at_a_second_signal_or_i
     assert!(!net.until_status("rpc-1", waits_for("balancers to notice")).await.ready);
     assert_eq!(net.probe("rpc-1").await, "draining\n");
     Load::start(&net.client).await.verify(&net.client).await;
-    net.status_saying("rpc-1 is draining, and waits for balancers to notice").await;
+    net.status_saying(None, "rpc-1 is draining, and waits for balancers to notice").await;
     net.signal("rpc-1", Signal::SIGTERM);
     assert_eq!(net.exit_code("rpc-1").await, Some(0));
 

@@ -152,7 +152,7 @@ async fn wallets_hear_expired_while_every_verifier_builder_or_prover_is_paused()
         }
     }
     assert_nothing_was_paid(&net).await;
-    let said = net.status_saying("final within 3 s or never").await.stdout;
+    let said = net.status_saying(None, "final within 3 s or never").await;
     assert!(!said.contains("so far: 0"), "{said}");
     net.run(&["audit"]).await.succeeded();
 }
@@ -257,7 +257,7 @@ async fn a_freeze_and_a_heavy_call_expire_nothing_and_the_survivors_keep_their_o
     }
     assert_eq!(places().await, before);
     assert!(indexes[1..].is_sorted(), "{indexes:?}");
-    assert!(net.status_saying("so far: ").await.stdout.contains("so far: 0"));
+    assert!(net.status_saying(None, "so far: ").await.contains("so far: 0"));
 }
 
 #[tokio::test]

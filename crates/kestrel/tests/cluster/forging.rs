@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use alloy_primitives::{Address, B256, U256};
 use kestrel::{
-    client::TxStatus,
+    client::{Client, RpcError, TxStatus},
     wallet::{DEV_KEYS, address_of},
 };
 use kestrel_chain::testing::Wallet;
@@ -102,6 +102,19 @@ pub async fn bars(net: &Devnet) -> String {
     eventually("the bars", bars).await.to_string()
 }
 
+/// Only this call's own copy in doubt may make it a repeat.
+async fn send_as_new(client: &Client, tx: &SignedTx) -> B256 {
+    let (rpc, urls) = (&client.json_rpc, &client.cluster.rpc);
+    let send = async || rpc.ask(&urls[0], "eth_sendRawTransaction", json!([tx.raw])).await;
+    let is_busy = |it: &RpcError| it.code == -32005 && it.message.starts_with("busy");
+    let answer = async || Some(send().await).filter(|it| !matches!(it, Ok(Err(it)) if is_busy(it)));
+    match eventually("an answer to a send", answer).await {
+        Ok(Ok(hash)) => hash,
+        Ok(Err(error)) if !error.message.starts_with("in doubt") => panic!("{error:?}"),
+        _ => rpc.send_transaction(urls, tx.raw.clone()).await.unwrap(),
+    }
+}
+
 #[tokio::test]
 async fn the_logs_leader_appends_no_forgery_and_names_its_author() {
     let net = Devnet::start(&[]).await;
@@ -117,7 +130,7 @@ async fn the_logs_leader_appends_no_forgery_and_names_its_author() {
     let among = Position(0)..log.call(&GetLogEnd, TIMEOUT).await.unwrap();
     let wanted = PackedTxs::pack(&among_many).fingerprints().collect();
     assert_eq!(log.call(&SearchLog { among, wanted }, TIMEOUT).await, Ok(Vec::new()));
-    net.status_saying("rpc-2 tried to append a transaction with a false hash").await;
+    net.status_saying(None, "rpc-2 tried to append a transaction with a false hash").await;
 
     append(&liar, &honest).await;
     assert_eq!(outcome(&net.client, honest[299].hash).await.status, "finalized");
@@ -136,8 +149,7 @@ async fn forged_senders_and_malformed_batches_are_void_and_the_true_copies_still
     append_unchecked(&net, &[("rpc-2", PackedTxs::pack(&[forged])), ("rpc-1", malformed)]).await;
 
     for tx in [&withdrawal, &payment] {
-        let sent = client.json_rpc.send_transaction(&client.cluster.rpc, tx.raw.clone()).await;
-        assert_eq!(sent.unwrap(), tx.hash);
+        assert_eq!(send_as_new(client, tx).await, tx.hash);
     }
     for tx in [&withdrawal, &payment] {
         assert_eq!(outcome(client, tx.hash).await.status, "finalized");
@@ -148,7 +160,7 @@ async fn forged_senders_and_malformed_batches_are_void_and_the_true_copies_still
 
     for liar in ["rpc-1", "rpc-2"] {
         let named = format!("{liar} appended a transaction with a false hash or sender");
-        net.status_saying(&named).await;
+        net.status_saying(None, &named).await;
     }
     assert!(!bars(&net).await.contains("builder-"), "the builders only trusted the log");
     net.run(&["audit"]).await.succeeded();
@@ -197,7 +209,7 @@ async fn a_builder_that_holds_a_false_leg_is_barred_and_the_cash_is_free_again()
     assert_eq!(status, "finalized");
     let barred = bars(&net).await;
     assert!(barred.contains("builder-2") && !barred.contains("builder-1"), "{barred}");
-    net.status_saying("barred").await;
+    net.status_saying(None, "barred").await;
 
     net.run(&["operator", "lift-bar", "builder-2"]).await.succeeded();
     net.signal("builder-1", nix::sys::signal::Signal::SIGKILL);

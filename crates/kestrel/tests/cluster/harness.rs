@@ -25,7 +25,10 @@ use serde_json::Value;
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
 
-use crate::seats::Seat;
+use crate::{
+    seats::Seat,
+    stalls::{first_look, has_stalled_lately},
+};
 
 pub const KESTREL: &str = env!("CARGO_BIN_EXE_kestrel");
 pub const OLD_HOSTS_OFF: &str = "--old-hosts-off";
@@ -62,12 +65,17 @@ pub async fn permit() -> Seat {
 
 /// A client that repeats a call for as long as the API says to. Its first definite answer counts.
 pub fn client_of(cluster: Cluster) -> Client {
-    Client::new(cluster).unwrap().repeating_for(PATIENCE)
+    Client::new(cluster).unwrap().repeating_while(|waited| waited < PATIENCE)
 }
 
-/// For a test of what happens at the first try, or one that expects no definite answer.
+/// For a load, or a test that expects no definite answer.
 pub fn once(client: &Client) -> Client {
-    client.repeating_for(Duration::ZERO)
+    client.repeating_while(|_| false)
+}
+
+/// For a test that wants its answer at the first try. Only a stall of the machine excuses that.
+pub fn at_once(client: &Client) -> Client {
+    client.repeating_while(|waited| waited < PATIENCE && has_stalled_lately())
 }
 
 pub fn coins(count: u128) -> U256 {
@@ -134,10 +142,16 @@ pub async fn kestrel(dir: &Path, args: &[&str]) -> Ran {
     Ran { code: output.status.code(), stdout: text(output.stdout), stderr: text(output.stderr) }
 }
 
-/// The first run of `status` that says `words`. Just after a stall, it may lack any node or leader.
-pub async fn status_saying(words: &str, status: impl AsyncFn() -> Ran) -> Ran {
-    let says = async || Some(status().await).filter(|ran| ran.stdout.contains(words));
-    eventually(&format!("a status that says {words:?}"), says).await
+/// A run of `status`, which must say `words` and exit with any `code` given. Just after a stall it
+/// may lack any node or leader, and is run again. But one that must fail may never pass.
+pub async fn status_saying(code: Option<i32>, words: &str, run: impl AsyncFn() -> Ran) -> String {
+    first_look(&format!("a status that says {words:?}"), async || {
+        let ran = run().await;
+        assert!(code != Some(1) || ran.code == code, "{ran:#?}");
+        let is_right = ran.stdout.contains(words) && (code.is_none() || ran.code == code);
+        if is_right { Ok(ran.stdout) } else { Err(format!("{ran:#?}")) }
+    })
+    .await
 }
 
 /// Runs a forced recovery as the manual says: with the `--replace` that it prints, if it asks for one.
@@ -250,21 +264,20 @@ impl Devnet {
         status
     }
 
-    /// The first status that has `key`. One that is taken just after a stall or in an election lacks
-    /// what only a leader can say, and one that was stalled itself lacks every node.
+    /// A status, which must have `key`. One that is taken just after a stall or in an election lacks
+    /// what only a leader can say, and is taken again.
     pub async fn status_with(&self, key: &str) -> Value {
-        let has_it = async || Some(self.status().await).filter(|status| !status[key].is_null());
-        eventually(&format!("a status with {key}"), has_it).await
+        let is_settled = |it: &Value| it["stalled"] == false && it["leaderUnseen"] != true;
+        first_look(&format!("a status with {key}"), async || {
+            let counts = |it: &Value| !it[key].is_null() || is_settled(it);
+            let status = eventually(key, async || Some(self.status().await).filter(counts)).await;
+            if status[key].is_null() { Err(status.to_string()) } else { Ok(status) }
+        })
+        .await
     }
 
-    pub async fn status_saying(&self, words: &str) -> Ran {
-        status_saying(words, async || self.run(&["status"]).await).await
-    }
-
-    /// Waits until `kestrel status` passes, and returns what it then says.
-    pub async fn until_well(&self) -> String {
-        let passes = async || Some(self.run(&["status"]).await).filter(|ran| ran.code == Some(0));
-        eventually("a status that passes", passes).await.stdout
+    pub async fn status_saying(&self, code: Option<i32>, words: &str) -> String {
+        status_saying(code, words, async || self.run(&["status"]).await).await
     }
 
     pub fn node(&self, name: &str) -> &ClusterNode {

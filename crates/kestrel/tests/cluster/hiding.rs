@@ -10,6 +10,7 @@ use crate::{
     harness::{Devnet, Ran, eventually, kestrel},
     hosts::{REPLICAS, WORKERS},
     restoring::{reopen, restore},
+    stalls::first_look,
 };
 
 const OFFICER: usize = 0;
@@ -43,7 +44,11 @@ async fn rights_outlast_a_restart_and_a_restore_brings_back_none_that_were_taken
     access(&net, BANK, &["register", &wallet, consent.trim()]).await.succeeded();
     net.run(&["backup", "monday"]).await.succeeded();
     net.run(&["audit"]).await.succeeded();
-    net.until_well().await;
+    let runs = async || match net.status().await {
+        status if status["stalled"] == false => Ok(()),
+        status => Err(status.to_string()),
+    };
+    first_look("a chain that runs", runs).await;
     access(&net, AUDITOR, &["show", &wallet]).await.succeeded();
     access(&net, OFFICER, &["revoke", "auditor", &auditor]).await.succeeded();
     access(&net, BANK, &["suspend", &wallet]).await.succeeded();

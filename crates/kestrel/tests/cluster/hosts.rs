@@ -89,8 +89,8 @@ impl Hosts {
         kestrel(self.home(), &[args, &["--cluster", "deployment"]].concat()).await
     }
 
-    pub async fn status_saying(&self, words: &str) -> Ran {
-        status_saying(words, async || self.run(&["status"]).await).await
+    pub async fn status_saying(&self, code: Option<i32>, words: &str) -> String {
+        status_saying(code, words, async || self.run(&["status"]).await).await
     }
 
     /// Where [`Hosts::copy_out`] puts a host's files.

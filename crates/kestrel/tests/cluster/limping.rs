@@ -234,7 +234,7 @@ async fn an_rpc_node_whose_disk_is_stuck_is_not_ready_and_still_takes_sends() {
         assert_eq!(reply["error"]["code"], code, "{reply}");
     }))
     .await;
-    let mut hashes = Vec::new();
+    let (mut hashes, mut doubts) = (Vec::new(), 0);
     for nonce in 0..40 {
         let raw = wallet::sign(DEV_KEYS[0], TxEip1559 { nonce, ..tx.clone() }).unwrap();
         let hash = alloy_primitives::keccak256(&raw);
@@ -247,7 +247,8 @@ async fn an_rpc_node_whose_disk_is_stuck_is_not_ready_and_still_takes_sends() {
             if reply["result"] == json!(hash) || copy > 0 && error.starts_with("already known") {
                 break;
             }
-            assert!(copy < 5 && error.starts_with("in doubt: this node cannot tell"), "{reply}");
+            doubts += 1;
+            assert!(doubts <= 5 && error.starts_with("in doubt: this node cannot tell"), "{reply}");
             eventually("a silent log", async || (silences() > before).then_some(())).await;
         }
         hashes.push(hash);

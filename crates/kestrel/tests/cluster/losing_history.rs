@@ -111,7 +111,7 @@ async fn lose_history(group: &str) {
     net.kill("rpc-1").await;
     net.restart("rpc-1");
     until_followers_show(&net, "the alarm after a restart", has_stopped).await;
-    net.status_saying(&format!("ALARM on rpc-1, {alarm}")).await;
+    net.status_saying(Some(1), &format!("ALARM on rpc-1, {alarm}")).await;
     assert!(reqwest::get(net.node("rpc-1").url.as_ref().unwrap()).await.is_err());
     restore_and_go_on(net).await;
 }

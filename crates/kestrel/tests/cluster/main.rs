@@ -61,6 +61,7 @@ mod resizing;
 mod resting;
 mod restoring;
 mod seats;
+mod stalls;
 mod standing_by;
 mod unread_output;
 mod upgrading;

@@ -70,7 +70,7 @@ async fn payments_go_on_without_a_participant_for_just_as_long_as_its_mandate_al
     pay(&net.client, DEV_KEYS[0], PAYEE).await;
     let is_stood_in_for = |status: &Value| status["stoodInFor"]["participant-04"].is_u64();
     until_status(&net, "a stand-in", |it| is_stood_in_for(it) && it["stalled"] == false).await;
-    net.status_saying("Deputies have stood in since block").await;
+    net.status_saying(None, "Deputies have stood in since block").await;
     let last = run(&net, "ok-to-stop verifier-4").await.succeeded();
     assert!(last.contains("deputies will stand in for participant-04"), "{last}");
     assert!(run(&net, "operator confirmers").await.stdout.contains("any 2 of 2, stood in for"));

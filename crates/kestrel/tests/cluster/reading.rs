@@ -6,14 +6,14 @@ use kestrel_protocol::Role;
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Devnet, coins, eventually, outcome, pay};
+use crate::harness::{Devnet, at_once, coins, eventually, outcome, pay};
 
 const PAYEE: Address = Address::repeat_byte(0x77);
 
 /// Asks one rpc node, with no failover.
 async fn ask(net: &Devnet, node: usize, method: &str, params: Value) -> Value {
     let url = &net.client.cluster.rpc[node..=node];
-    net.client.json_rpc.call(url, None, method, params).await.unwrap()
+    at_once(&net.client).json_rpc.call(url, None, method, params).await.unwrap()
 }
 
 async fn head(net: &Devnet, node: usize) -> U64 {
@@ -57,7 +57,7 @@ async fn a_restarted_or_wiped_node_gives_its_old_answers_at_once() {
 async fn what_one_node_accepts_the_other_counts_at_once() {
     let net = Devnet::start(&[]).await;
     let sender = address_of(DEV_KEYS[0]).unwrap();
-    let mut only_first = net.client.clone();
+    let mut only_first = at_once(&net.client);
     std::sync::Arc::make_mut(&mut only_first.cluster).rpc.truncate(1);
     for sent in 1..=20 {
         let hash = only_first.send(DEV_KEYS[0], PAYEE, coins(1), Bytes::new()).await.unwrap();
@@ -79,7 +79,7 @@ async fn while_harrowgate_is_away_a_send_is_accepted_and_its_outcome_is_unknown(
     ledgers.iter().for_each(|name| net.signal(name, Signal::SIGSTOP));
     let status = async |hash| ask(&net, 0, "kestrel_getTransactionStatus", json!([hash])).await;
 
-    let open = net.client.send(DEV_KEYS[0], PAYEE, coins(1), Bytes::new()).await.unwrap();
+    let open = at_once(&net.client).send(DEV_KEYS[0], PAYEE, coins(1), Bytes::new()).await.unwrap();
     eventually("unknown", async || (status(open).await["status"] == "unknown").then_some(())).await;
     assert_eq!(status(paid).await["status"], "finalized");
     assert_eq!(ask(&net, 0, "eth_getTransactionReceipt", json!([open])).await, Value::Null);

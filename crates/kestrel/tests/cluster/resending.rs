@@ -1,6 +1,6 @@
 //! A send that is in doubt because the log is slow, and its resend to a node that would reject it.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, B256, Bytes, U128};
@@ -19,6 +19,7 @@ use tokio::time::timeout;
 use crate::{
     harness::{Devnet, eventually},
     limping::set_fault,
+    stalls::has_stalled_since,
 };
 
 /// As long as an rpc node waits for the log.
@@ -157,7 +158,10 @@ async fn a_stream_of_rejections_does_not_starve_a_distant_node() {
             assert_eq!(send_until_settled(&devnet, "rpc-2", &unsent).await, [Some(REJECTED)]);
             let mut errors = Vec::new();
             for raw in raws.chunks(1) {
-                errors.extend(send(&devnet, "rpc-1", raw).await[0]);
+                let began = Instant::now();
+                let error = send(&devnet, "rpc-1", raw).await[0];
+                // Over the slowest link, a send has only a few of its 8 s to spare.
+                errors.extend(error.filter(|it| *it != IN_DOUBT || !has_stalled_since(began)));
             }
             errors
         };

@@ -219,7 +219,7 @@ async fn a_restore_shows_to_every_client_and_stays_shut_until_the_operator_reope
     assert_generation(&net, 2).await;
     let undone = updates(&net.client, &payee, &since[0]["seq"]).await.unwrap_err();
     assert_eq!(undone["reason"], "history_restored");
-    net.until_well().await;
+    net.status_saying(Some(0), "waiting for").await;
 }
 
 #[tokio::test]

@@ -21,6 +21,7 @@ static SEATS: LazyLock<Seats> = LazyLock::new(|| {
     let usable = std::thread::available_parallelism().unwrap().get();
     let cores = (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).take(usable);
     let (cores, mut free) = (Vec::from_iter(cores), Vec::new());
+    cores.iter().copied().for_each(crate::stalls::watch);
     // The sets alternate, so that a few tests do not crowd into one.
     for seat in 0..CORES_IN_SET / CORES_FOR_SEAT {
         for cores in cores.chunks(CORES_IN_SET).filter(|it| seat * CORES_FOR_SEAT < it.len()) {

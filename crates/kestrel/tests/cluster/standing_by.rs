@@ -39,8 +39,7 @@ async fn a_standby_takes_over_from_its_twins_checkpoints_and_stands_by_again() {
     for (twin, standby) in pairs {
         until_standby_for(&net, standby, Some(twin)).await;
     }
-    let is_shown = async || net.until_well().await.find("standing by: verifier-2 verifier-3");
-    eventually("a status that names both standbys", is_shown).await;
+    net.status_saying(Some(0), "standing by: verifier-2 verifier-3").await;
     let has_copy = async || {
         let copy = checkpoints(&net, "verifier-3");
         (!copy.is_empty() && copy == checkpoints(&net, "verifier-1")).then_some(())

@@ -100,6 +100,6 @@ async fn a_chain_whose_parties_made_their_own_secrets_needs_none_replaced() {
     let asked = run("operator pay-in bank-01 1").await.succeeded();
     let id = field(&asked, "id");
     run(&format!("operator approve {id} --token-file approver")).await.succeeded();
-    let status = hosts.status_saying("Running").await.stdout;
+    let status = hosts.status_saying(None, "Running").await;
     assert!(!status.contains("`init`"), "{status}");
 }

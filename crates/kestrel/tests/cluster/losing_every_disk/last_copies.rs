@@ -16,6 +16,7 @@ use crate::{
     archiving::{files_under, flip_a_bit},
     following::FOLLOWERS,
     harness::{Devnet, Ran, coins, eventually, once, pay},
+    stalls::first_look,
 };
 
 const PAYEE: Address = Address::repeat_byte(1);
@@ -238,14 +239,15 @@ async fn after_a_restore_from_a_backup_alone_no_node_gives_a_false_null() {
 
     for hash in [old, B256::repeat_byte(7)] {
         for method in ["eth_getTransactionReceipt", "kestrel_getTransactionStatus"] {
-            let is_definite = async || {
+            first_look("an answer, or the word that a block is missing", async || {
                 match once(&net.client).rpc::<serde_json::Value>(method, json!([hash])).await {
                     Ok(it) => assert!(hash == old && !it.is_null(), "{method} gave {it}"),
-                    Err(error) => _ = error.to_string().find("does not have block")?,
+                    Err(error) if error.to_string().contains("does not have block") => {}
+                    Err(error) => return Err(error.to_string()),
                 }
-                Some(())
-            };
-            eventually("an answer, or the word that a block is missing", is_definite).await;
+                Ok(())
+            })
+            .await;
         }
     }
 }

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     following::ONE_OF_EACH,
-    harness::{Devnet, Ran, coins, eventually, once, pay},
+    harness::{Devnet, Ran, at_once, coins, eventually, once, pay},
     losing_every_disk::{
         choosing::{force_naming_nothing, keep_disk},
         destroy, objects, restore_backup,
@@ -114,7 +114,7 @@ async fn take_over(new: &Devnet) {
         new.until_ready(name).await;
     }
     let token = &new.client.cluster.builder_token;
-    new.client.ledger::<Value>(token, "harrowgate_getHead", json!({})).await.unwrap();
+    at_once(&new.client).ledger::<Value>(token, "harrowgate_getHead", json!({})).await.unwrap();
 }
 
 /// Has these replicas reach the archive through a link, as if it were a mount. The log rests when idle.
