@@ -1,6 +1,11 @@
 //! `kestrel audit`.
 
-use std::{io::IsTerminal, path::PathBuf, process::ExitCode};
+use std::{
+    io::IsTerminal,
+    path::PathBuf,
+    process::ExitCode,
+    time::{Duration, Instant},
+};
 
 use super::{cluster_arg::ClusterArg, harrowgate::credentials::Credentials};
 use crate::{
@@ -54,7 +59,8 @@ fn exit_code(args: Args) -> anyhow::Result<ExitCode> {
     let client = Client::new(cluster)?;
     let path = args.point.unwrap_or_else(|| client.cluster.genesis.with_file_name("audit.point"));
     let resume = Resume { path, from_genesis: args.from_genesis };
-    let report = tokio::runtime::Runtime::new()?.block_on(audit(client, resume, show_progress))?;
+    let report =
+        tokio::runtime::Runtime::new()?.block_on(audit(client, resume, show_progress()))?;
     if args.json {
         println!("{}", serde_json::to_string_pretty(&report)?);
     } else {
@@ -67,9 +73,17 @@ fn exit_code(args: Args) -> anyhow::Result<ExitCode> {
     })
 }
 
-/// The next line of output overwrites it.
-fn show_progress(number: u64, head: u64) {
-    if std::io::stderr().is_terminal() {
-        eprint!("Block {number} of {head}\r");
+/// On a terminal, the next line of output overwrites it. Elsewhere it is a line now and then, by
+/// which a long audit can be told from one that hangs.
+fn show_progress() -> impl FnMut(u64, u64) {
+    const LINE_INTERVAL: Duration = Duration::from_secs(10);
+    let mut shown = Instant::now();
+    move |number, head| {
+        if std::io::stderr().is_terminal() {
+            eprint!("Block {number} of {head}\r");
+        } else if shown.elapsed() > LINE_INTERVAL {
+            eprintln!("Block {number} of {head}");
+            shown = Instant::now();
+        }
     }
 }
