@@ -3,7 +3,7 @@
 use std::{
     collections::HashMap,
     path::{Path, PathBuf},
-    process::Stdio,
+    process::{Output, Stdio},
     time::Duration,
 };
 
@@ -23,7 +23,11 @@ use nix::{
 };
 use serde_json::Value;
 use tempfile::TempDir;
-use tokio::process::{Child, Command};
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    process::{Child, ChildStderr, Command},
+    time::{Instant, timeout_at},
+};
 
 use crate::{
     seats::Seat,
@@ -136,10 +140,27 @@ pub fn program() -> String {
 /// machine, an audit would otherwise get one thread's share beside the cluster's hundreds.
 pub async fn kestrel(dir: &Path, args: &[&str]) -> Ran {
     let mut command = Command::new("setsid");
-    let run = command.arg(program()).args(args).current_dir(dir).kill_on_drop(true).output();
-    let output = tokio::time::timeout(TIMEOUT, run).await.expect("the command ends").unwrap();
-    let text = |bytes| String::from_utf8(bytes).unwrap();
-    Ran { code: output.status.code(), stdout: text(output.stdout), stderr: text(output.stderr) }
+    command.arg(program()).args(args).current_dir(dir).kill_on_drop(true);
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let said = read_while_it_advances(child.stderr.take().unwrap());
+    let (stderr, output) = tokio::join!(said, child.wait_with_output());
+    let Output { status, stdout, .. } = output.unwrap();
+    Ran { code: status.code(), stdout: String::from_utf8(stdout).unwrap(), stderr }
+}
+
+/// A command's standard error, to its end. An audit replays a chain that has grown for as long as its
+/// test has taken, so its time counts from its last word of progress.
+async fn read_while_it_advances(stderr: ChildStderr) -> String {
+    let (mut stderr, mut said) = (BufReader::new(stderr), String::new());
+    let mut limit = Instant::now() + TIMEOUT;
+    loop {
+        let start = said.len();
+        match timeout_at(limit, stderr.read_line(&mut said)).await.expect("the command ends") {
+            Ok(0) => return said,
+            Ok(_) if said[start..].starts_with("Block ") => limit = Instant::now() + TIMEOUT,
+            read => _ = read.unwrap(),
+        }
+    }
 }
 
 /// A run of `status`, which must say `words` and exit with any `code` given. Just after a stall it
