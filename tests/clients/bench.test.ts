@@ -54,6 +54,8 @@ interface Take {
   times: number[];
   /** When the node had one of its calls. */
   relays: Span[];
+  /** When each kind of call that had no line of its own was last made. */
+  relayedAt: Map<string, number>;
   polledAt?: number;
   threw?: string | null;
 }
@@ -79,7 +81,8 @@ function covered(spans: Span[], [from, to]: Span) {
 }
 
 /** A stall can have kept a call waiting before the proxy saw it. */
-const sentAt = (seenAt: number) => seenAt - covered(stalls, [seenAt - POLL_MS, seenAt]);
+const sentAt = (seenAt: number, withinMs = POLL_MS) =>
+  seenAt - covered(stalls, [seenAt - withinMs, seenAt]);
 
 /** Notes a poll. A scene expects the wallet to have dealt with one head before it asks for the next.
  * It may not have, if the node or the machine has taken most of the time between them. */
@@ -294,7 +297,8 @@ async function startProxy(
   scenes: Scene[],
   others = (body: string) => post(node, body),
 ) {
-  const newTakes = () => scenes.map((): Take => ({ calls: [], times: [], relays: [] }));
+  const newTakes = () =>
+    scenes.map((): Take => ({ calls: [], times: [], relays: [], relayedAt: new Map() }));
   const [ofViem, ofBench, addresses] = [newTakes(), newTakes(), [] as string[]];
   const senders: string[] = [];
   const cast = ({ url = "", socket }: IncomingMessage) => {
@@ -312,9 +316,14 @@ async function startProxy(
       senders[part.index] = (call.params as { from: string }[])[0].from.toLowerCase();
     }
     const seenAt = tick();
-    const turn = take.calls.filter((it) => it.split(" ")[0] === call.method).length;
     const shown = call.method === "eth_getBlockByNumber" ? call.params! : [];
     const entry = [call.method, ...shown].join(" ");
+    // A wallet that has waited out a slow node or proxy calls again, and this takes that call's place.
+    const before = take.relayedAt.get(entry);
+    if (before !== undefined && seenAt - sentAt(before, LEAST_TIMEOUT_MS) >= LEAST_TIMEOUT_MS) {
+      take.calls.splice(take.calls.lastIndexOf(entry), 1);
+    }
+    const turn = take.calls.filter((it) => it.split(" ")[0] === call.method).length;
     // An early poll gets the last answer again, which starts nothing, and is left out of the take.
     const isEarly = call.method === "eth_blockNumber" && isPollEarly(take, seenAt);
     if (!isEarly) {
@@ -322,14 +331,10 @@ async function startProxy(
       take.times.push(seenAt);
     }
     const line = scenes[part.index].script[call.method]?.[turn - Number(isEarly)] ?? relayed;
+    if (line === relayed && !isEarly) take.relayedAt.set(entry, seenAt);
     await line(out, call, () => {
       const span: Span = [performance.now(), Infinity];
       take.relays.push(span);
-      // A wallet that has waited out a slow node calls again, and that call takes this one's place.
-      out.once("close", () => {
-        const hasTimedOut = !out.writableEnded && tick() - sentAt(seenAt) >= LEAST_TIMEOUT_MS;
-        if (hasTimedOut && !isEarly) take.calls.splice(take.calls.lastIndexOf(entry), 1);
-      });
       return askNode(`${node}/wallet`, call, out).finally(() => (span[1] = performance.now()));
     });
   });
