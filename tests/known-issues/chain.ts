@@ -145,13 +145,13 @@ export async function startChain(t: TestContext, flags: Record<string, string> =
     await net.kestrel("backup", saved);
     return saved;
   };
-  /** Loses every replica's disk, and restores the backup up to the review. */
-  const restore = async () => {
+  /** Loses every replica's disk, and restores the backup or another source up to the review. */
+  const restore = async (source = [saved]) => {
     const replicas = nodes("ledger", "log");
     await kill(replicas);
     wipe(replicas);
     for (const role of ["ledger", "log"])
-      await net.kestrel("restore", saved, "--config", nodes(role)[0].config);
+      await net.kestrel("restore", ...source, "--config", nodes(role)[0].config);
     start(replicas);
     let replace: string[] = [];
     await eventually("a bootstrap", async () => {

@@ -48,6 +48,20 @@ knownIssues("deadlines", {
     assert.equal(status, "refused", "it was made once its nonce had come");
   },
 
+  async "payments that are signed again after an expiry may follow the first in any order"(t) {
+    const chain = await startWithLimit(t, "1s", "1s", "8s");
+    await kill(chain.nodes("prover"));
+    const expiring: Hex[] = [];
+    for (const nonce of [0, 1, 2]) expiring.push(await chain.send(wallet(0), { nonce }));
+    await chain.status(expiring[2], /expired/);
+    chain.start(chain.nodes("prover"));
+    await chain.status(expiring[2], /refused/);
+    const again = (nonce: number) => chain.send(wallet(0), { nonce, value: 2n });
+    const [, early] = [await again(0), await again(2), await again(1)];
+    const { status, reason } = await chain.status(early, /finalized|refused/);
+    assert.equal(status, "finalized", `the early one was refused with ${reason}`);
+  },
+
   async "blocks_lost names no block that commits"(t) {
     const chain = await startWithLimit(t, "2s", "15s", "40s");
     const { id } = await chain.bank("bank-03", "allocate", "5", "--to=bank-02", "--drawer=any");

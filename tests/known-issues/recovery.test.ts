@@ -7,7 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { createPublicClient, createWalletClient, http, publicActions } from "viem";
 import { GATEWAY, kestrel } from "../../examples/typescript/kestrel.ts";
 import { freePort } from "../clients/clients.ts";
-import { PAYEE } from "../clients/fixtures.ts";
+import { MISSING_ALLOCATION, PAYEE } from "../clients/fixtures.ts";
 import { type Cluster, eventually } from "../devnet.ts";
 import { ask, kill, ready, signal, startChain, wallet, wipe, withdrawing } from "./chain.ts";
 import { knownIssues, need } from "./expected.ts";
@@ -71,6 +71,42 @@ knownIssues("recovery", {
     const isUndone = () => followers.some((node) => existsSync(join(node.dataDir, "alarm.json")));
     for (let second = 0; second < 30 && !isUndone(); second++) await sleep(1000);
     assert.ok(!isUndone(), `its advice undid the final block ${Number(blockNumber)}`);
+  },
+
+  async "reopen names the last block that it knows of before it takes the operator's word"(t) {
+    const chain = await startChain(t);
+    await chain.pay(wallet(0));
+    await chain.backUp();
+    await sleep(3000);
+    chain.unmountArchive();
+    const { status } = await chain.pay(wallet(1), withdrawing(MISSING_ALLOCATION));
+    need(status === "refused", "a refusal");
+    const followers = chain.nodes("builder", "prover", "verifier", "rpc");
+    await kill(chain.cluster.nodes);
+    wipe(followers);
+    chain.mountArchive();
+    chain.start(followers);
+    await chain.restore();
+    await sleep(8000);
+    const { isOk, said } = await chain.command("operator", "reopen", "--confirm-end");
+    assert.ok(!isOk || /block \d/.test(said), "it reopened, and never named a block");
+  },
+
+  async "a final payment that the archive has does not expire in a restore"(t) {
+    const chain = await startChain(t, { "proof-latency": "3s", "settle-within": "10s" });
+    await chain.pay(wallet(0));
+    const { hash, status: before } = await chain.pay(wallet(1));
+    await kill(chain.cluster.nodes);
+    need(before === "finalized", "a final payment");
+    const notBefore = new Date(Date.now() - 10_000).toISOString();
+    const followers = chain.nodes("builder", "prover", "verifier", "rpc");
+    wipe(followers);
+    await sleep(12_000);
+    chain.start(followers);
+    await chain.restore(["--from-archive", "--not-before", notBefore]);
+    await chain.reopen();
+    const { status, reason } = await chain.status(hash, /finalized|refused/);
+    assert.equal(status, "finalized", `it is now refused with ${reason}`);
   },
 
   async "a token that was replaced revokes nothing after a restore"(t) {
