@@ -10,8 +10,8 @@ use crate::{
     archiving::files_under,
     auditing::chain_with_history,
     following::ONE_OF_EACH,
-    harness::{eventually, outcome},
-    leaving_version_1::{assert_goes_on, assert_goes_on_with_holds, write_in_flight},
+    harness::{Devnet, eventually, outcome},
+    leaving_version_1::{Outcome, assert_goes_on, assert_goes_on_with_holds, write_in_flight},
     leaving_version_2::{ARCHIVE, refused, start_on_archive},
     upgrading::{restore_everything, start_on_fixture},
 };
@@ -41,6 +41,14 @@ async fn write_the_fixture() {
 }
 
 pub async fn write_with_archive(fixture: &str) {
+    write_with_archive_after(fixture, async |_| Vec::new()).await;
+}
+
+/// `more` uses what only later releases have, and gives further outcomes that must stand.
+pub async fn write_with_archive_after(
+    fixture: &str,
+    more: impl AsyncFnOnce(&Devnet) -> Vec<Outcome>,
+) {
     let flags = [ONE_OF_EACH, &["--provers", "8", "--retain", "30s"]].concat();
     let (net, denied) = chain_with_history(&flags).await;
 
@@ -53,6 +61,8 @@ pub async fn write_with_archive(fixture: &str) {
         let seen = outcome(&net.client, tx.hash).await;
         ended.push((tx.hash, seen.status, seen.reason));
     }
+
+    ended.extend(more(&net).await);
 
     for group in ["log", "ledger"] {
         let is_segment = |path: &PathBuf| path.parent().is_some_and(|it| it.ends_with(group));

@@ -37,6 +37,7 @@ mod leaving_version_2;
 mod leaving_version_3;
 mod leaving_version_4;
 mod leaving_version_5;
+mod leaving_version_6;
 mod limiting;
 mod limping;
 mod load;
