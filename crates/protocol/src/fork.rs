@@ -151,8 +151,8 @@ pub enum Fork {
     OneMissPerStall,
     /// A retired bank can rejoin to read its books, and does not count as frozen until then.
     RetiredBanksRejoin,
-    /// On a chain with deadlines, the nonces behind a refused one are refused until another transaction
-    /// takes it. Before, those that came after the next cut were queued.
+    /// On a chain with deadlines, a transaction falls with the refused one before it, wherever that was
+    /// queued. Before, it could wait for a gap, or come after the next cut, and run later.
     RefusedNonceBlocks,
 }
 

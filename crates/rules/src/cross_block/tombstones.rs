@@ -186,6 +186,12 @@ impl Tombstones {
         next.is_some_and(|(found, _)| (found.0, found.1) == (sender, nonce))
     }
 
+    /// How many the sender has at this nonce. Nobody pays for the count, so it stops at 16.
+    pub fn count_at(&self, sender: Address, nonce: u64) -> usize {
+        let hashes = (sender, nonce, B256::ZERO)..=(sender, nonce, B256::repeat_byte(u8::MAX));
+        if self.has_any(sender) { self.by_nonce.range(hashes).take(16).count() } else { 0 }
+    }
+
     pub fn has_exactly(&self, Tombstone { sender, nonce, hash, price }: &Tombstone) -> bool {
         self.by_nonce.get(&(*sender, *nonce, *hash)) == Some(price)
     }

@@ -2,6 +2,7 @@
 
 use std::{num::NonZeroU64, sync::Arc};
 
+use alloy_primitives::Address;
 use kestrel_protocol::{Question, Reason, order::RunOrder};
 
 use super::{Execution, transactions::Decision};
@@ -46,10 +47,32 @@ impl<E: Executor> Execution<E> {
             let tx = self.dequeue(tx.position);
             match self.refusal_unrun(&tx, Reason::Expired) {
                 Decision::Drop { .. } => self.drop_with_later(&tx, Reason::Expired, 0),
-                _ => self.refuse(&tx, Reason::Expired),
+                _ => {
+                    self.refuse(&tx, Reason::Expired);
+                    if self.env.has(Fork::RefusedNonceBlocks) && self.is_free(tx.sender, tx.nonce) {
+                        self.refuse_later(&tx);
+                    }
+                }
             }
             self.end_turn_if_done(tx.sender);
         }
+    }
+
+    /// Whether `tx`, whose nonce is early, was signed to follow a transaction that has been refused.
+    ///
+    /// An expiry is executed long after its place in the log, so no cut shows that the wallet has heard of
+    /// it. But a wallet that has heard signs again, and its own nonce has then been refused as often.
+    pub(super) fn has_outlived_nonce_before(&self, tx: &Tx) -> bool {
+        let refusals = |nonce| self.cross_block.tombstones.count_at(tx.sender, nonce);
+        self.cutoff.is_some()
+            && self.env.has(Fork::RefusedNonceBlocks)
+            && refusals(tx.nonce - 1) > refusals(tx.nonce)
+            && self.is_free(tx.sender, tx.nonce - 1)
+    }
+
+    /// Whether no transaction has used this nonce, or waits to.
+    fn is_free(&self, sender: Address, nonce: u64) -> bool {
+        nonce >= self.nonce(sender) && self.cross_block.queue.first_gap(sender, nonce) == nonce
     }
 
     /// Notes that the block includes `tx`.

@@ -199,7 +199,9 @@ impl<E: Executor> Execution<E> {
             Some(self.refusal_unrun(tx, Reason::WalletBlocked))
         } else if funding != Funding::KeptPlace && self.has_lost_its_place(tx) {
             Some(self.refusal_unrun(tx, Reason::PlaceLost))
-        } else if tx.nonce > next_nonce && self.is_behind_refusal(tx, next_nonce) {
+        } else if tx.nonce > next_nonce
+            && (self.is_behind_refusal(tx, next_nonce) || self.has_outlived_nonce_before(tx))
+        {
             Some(Decision::Refuse(Reason::EarlierTransactionRefused))
         } else if tx.nonce > next_nonce && funding == Funding::KeptPlace && !self.is_full() {
             // In a full block, what comes before it may be waiting for room.
@@ -310,6 +312,10 @@ impl<E: Executor> Execution<E> {
         }
         self.refuse(tx, reason);
         self.edit(Edit::Blocked(tx.sender, Some(tx.nonce)));
+        self.refuse_later(tx);
+    }
+
+    pub(super) fn refuse_later(&mut self, tx: &Tx) {
         for position in self.cross_block.queue.positions_after(tx) {
             let later = self.dequeue(position);
             self.refuse(&later, Reason::EarlierTransactionRefused);
@@ -340,12 +346,8 @@ impl<E: Executor> Execution<E> {
 
     /// Whether the sender was refused at `next_nonce`, and nothing has taken that nonce since.
     fn is_behind_refusal(&self, tx: &Tx, next_nonce: u64) -> bool {
-        // An expiry is executed long after its place in the log, so no cut shows that the wallet has heard.
-        let lasts = self.cutoff.is_some() && self.env.has(Fork::RefusedNonceBlocks);
-        let was_refused = self.cross_block.blocked.get(&tx.sender) == Some(&next_nonce)
-            || (lasts && self.cross_block.has_refused(tx.sender, next_nonce));
         // A transaction that waits for its turn, or for room in a block, has taken its nonce.
-        was_refused
+        self.cross_block.blocked.get(&tx.sender) == Some(&next_nonce)
             && !(self.env.has(Fork::WaitingRetryUnblocks)
                 && self.queued_at_next_nonce(tx.sender).is_some())
     }

@@ -136,6 +136,44 @@ fn a_payment_that_is_some_cuts_behind_an_expired_one_falls_with_it() {
     );
 }
 
+#[test]
+fn a_payment_falls_with_one_that_expires_behind_a_gap() {
+    let mut payers = Payers::within(20_000);
+    let (world, wallet) = (&mut payers.world, Wallet::new(0));
+    let [first, later, lost, again] =
+        [(1, 1), (2, 2), (0, 3), (1, 4)].map(|(nonce, it)| wallet.pay(nonce, wallet.address, it));
+    // The first expires once a block that opens could not commit it in time.
+    for (tx, pause_ms) in [(&first, 2_000), (&later, 2_100), (&lost, 0), (&again, 0)] {
+        world.post(0, tx.clone());
+        world.run_idle(pause_ms.max(100));
+    }
+    world.drain();
+    let ends = [first, later, lost, again].map(|tx| outcome(world, &tx));
+    assert_eq!(
+        ends,
+        [Err(Reason::Expired), Err(Reason::EarlierTransactionRefused), Ok(()), Ok(())]
+    );
+}
+
+#[test]
+fn payments_that_expired_together_can_be_signed_again_in_any_order() {
+    let mut payers = Payers::within(40_000);
+    let (world, wallet) = (&mut payers.world, Wallet::new(0));
+    let builders = ["builder-0", "builder-1"];
+    builders.into_iter().for_each(|name| kill(world, name));
+    (0..5).for_each(|nonce| world.post(0, wallet.pay(nonce, wallet.address, 1)));
+    world.run_idle(41_000);
+    builders.into_iter().for_each(|name| restart(world, name));
+    world.run_idle(3 * USUAL_PROOF_MS);
+    let again = [4, 2, 0, 3, 1].map(|nonce| wallet.pay(nonce, wallet.address, 2));
+    for tx in &again {
+        world.post(0, tx.clone());
+        world.run_idle(100);
+    }
+    world.drain();
+    assert_eq!(again.map(|tx| outcome(world, &tx)), [Ok(()); 5]);
+}
+
 /// The simulation itself checks that the survivors keep their order.
 #[test]
 fn a_freeze_expires_nothing_once_the_slack_is_one_and_a_half_proofs() {
