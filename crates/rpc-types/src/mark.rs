@@ -145,9 +145,10 @@ impl Marks {
 pub struct Floor(Vec<Shown>);
 
 impl Floor {
-    pub fn raise(&mut self, shown: Shown) {
-        // A mark may stand for one that has called more expired.
-        let called_ms = self.0.iter().chain([&shown]).map(|it| it.expiries.called_ms).max();
+    pub fn raise(&mut self, mut shown: Shown) {
+        // What has been called expired holds for the whole floor, and so decides nothing between its marks.
+        let all = self.0.iter_mut().chain([&mut shown]);
+        let called_ms = all.map(|it| std::mem::take(&mut it.expiries.called_ms)).max();
         if !self.0.iter().any(|known| known.has_reached(&shown)) {
             self.0.retain(|known| !shown.has_reached(known));
             self.0.push(shown);
@@ -230,6 +231,8 @@ mod tests {
         let floor = floor_of(&[&hearing(900, None), &hearing(800, Some(500)), &hearing(990, None)]);
         let reached = [500, 501].map(|ms| floor.is_reached_by(&hearing(ms, None).at_least()));
         assert_eq!(reached, [false, true]);
+        let (early, late) = (hearing(800, Some(500)), after(&[(mark(20, (0, 0), 0), true)]));
+        assert_eq!(floor_of(&[&early, &late, &late, &late]).0.len(), 1);
     }
 
     #[test]

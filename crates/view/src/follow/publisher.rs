@@ -30,6 +30,11 @@ pub struct Publisher {
     pub caught_up: Option<oneshot::Sender<()>>,
 }
 
+fn cut_off_by(block: &kestrel_chain::Block) -> Option<u64> {
+    let manifest = block.manifest.v2()?;
+    Some(manifest.cutoff?.before_ms.min(manifest.end_ms))
+}
+
 impl Publisher {
     /// Runs until the driver, the writer or the record of refusals stops, and leaves it to that one to report why.
     pub fn run(mut self, turns: Receiver<Turn>, refusals: Refusals) {
@@ -48,7 +53,12 @@ impl Publisher {
             }
             sync.progress.set_applied(turn.applied);
             sync.progress.set_executed(turn.executed_to);
-            sync.marks.end_turn(turn.mark, tracker.deadlines_mark_ms(), turn.is_at_rest);
+            let passed_ms = match tracker.deadlines_mark_ms() {
+                // No mark shows while the log is being recovered, but the head has ended what it cut off.
+                0 => cut_off_by(&blocks.view().head().block).unwrap_or(0),
+                mark_ms => mark_ms,
+            };
+            sync.marks.end_turn(turn.mark, passed_ms, turn.is_at_rest);
             pending.count_published_turn();
 
             let now = Instant::now();
