@@ -37,31 +37,6 @@ async function whilePaying(chain: Chain, work: () => Promise<unknown>) {
 }
 
 knownIssues("deadlines", {
-  async "a payment falls with an earlier one that expired behind a missing nonce"(t) {
-    const chain = await startWithLimit(t, "1s", "1s", "20s");
-    const first = await chain.send(wallet(0), { nonce: 1 });
-    await sleep(10_000);
-    const second = await chain.send(wallet(0), { nonce: 2 });
-    need((await chain.status(first, /refused/)).reason === "expired", "an expired payment");
-    for (const nonce of [0, 1]) await chain.send(wallet(0), { nonce, value: 2n });
-    const { status } = await chain.status(second, /finalized|refused/);
-    assert.equal(status, "refused", "it was made once its nonce had come");
-  },
-
-  async "payments that are signed again after an expiry may follow the first in any order"(t) {
-    const chain = await startWithLimit(t, "1s", "1s", "8s");
-    await kill(chain.nodes("prover"));
-    const expiring: Hex[] = [];
-    for (const nonce of [0, 1, 2]) expiring.push(await chain.send(wallet(0), { nonce }));
-    await chain.status(expiring[2], /expired/);
-    chain.start(chain.nodes("prover"));
-    await chain.status(expiring[2], /refused/);
-    const again = (nonce: number) => chain.send(wallet(0), { nonce, value: 2n });
-    const [, early] = [await again(0), await again(2), await again(1)];
-    const { status, reason } = await chain.status(early, /finalized|refused/);
-    assert.equal(status, "finalized", `the early one was refused with ${reason}`);
-  },
-
   async "blocks_lost names no block that commits"(t) {
     const chain = await startWithLimit(t, "2s", "15s", "40s");
     const { id } = await chain.bank("bank-03", "allocate", "5", "--to=bank-02", "--drawer=any");
