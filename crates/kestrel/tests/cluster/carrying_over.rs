@@ -562,14 +562,11 @@ async fn a_chain_restored_at_version_5_reopens_with_no_old_right_once_version_6_
     let review = ledger.call(&GetReview, 10 * limit).await.unwrap().unwrap().0;
     let refusal = ledger.call(&Reopen(review), 10 * limit).await.unwrap_err();
     assert!(refusal.to_string().contains("older than Harrowgate"), "{refusal}");
-    // Even with no party to wait for, the lost revocation keeps it closed.
-    ledger
-        .call(
-            &EndReview { review, is_devnet: true, newest_keys: Vec::new(), lost_fee_account: None },
-            limit,
-        )
-        .await
-        .unwrap_err();
+    // Genesis says that this is no devnet, whatever the caller claims.
+    let end =
+        EndReview { review, is_devnet: true, newest_keys: Vec::new(), lost_fee_account: None };
+    let refusal = ledger.call(&end, 10 * limit).await.unwrap_err();
+    assert!(refusal.to_string().contains("no new one: 42"), "{refusal}");
 
     assert!(run(&hosts, "operator activate").await.succeeded().contains("version 6 waits"));
     let rotate = "operator rotate-token approver --token-file deployment/approver.token";
@@ -588,6 +585,28 @@ async fn a_chain_restored_at_version_5_reopens_with_no_old_right_once_version_6_
     );
     let acts = run(&hosts, "operator acts").await.succeeded();
     assert!(acts.lines().any(|it| it.contains("carryOver") && it.contains(&id)), "{acts}");
+}
+
+/// Such a devnet has no party to wait for, but its genesis does not excuse it from the archive.
+#[tokio::test]
+async fn a_lost_revocation_keeps_even_an_old_devnet_closed_at_version_5() {
+    let mut net = crate::upgrading::start_on_fixture("0.3.0-in-flight").await;
+    let id = net.client.live_allocation(0, 1, coins(5)).await.unwrap();
+    net.run(&["backup", "monday"]).await.succeeded();
+    let (token, revoke) = (&net.client.cluster.banks[0].token, serde_json::json!({ "id": id }));
+    net.client
+        .command::<serde_json::Value>(token, "harrowgate_revokeAllocation", revoke)
+        .await
+        .unwrap();
+    crate::losing_every_disk::until_archived(&net).await;
+    crate::restoring::restore(&mut net).await;
+    let has_searched = async || {
+        let mut logs = net.client.cluster.of_role(Role::Ledger).map(|it| it.log_file());
+        logs.find(|it| fs::read_to_string(it).unwrap().contains("only protocol version 6"))
+    };
+    eventually("the search end", has_searched).await;
+    let reopened = net.run(&["operator", "reopen", "--confirm-end"]).await;
+    reopened.failed_naming(&["only protocol version 6"]);
 }
 
 #[tokio::test]

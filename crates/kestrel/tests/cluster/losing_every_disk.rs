@@ -114,7 +114,7 @@ pub fn objects(net: &Devnet, part: &str) -> Vec<std::path::PathBuf> {
         .collect()
 }
 
-async fn until_archived(net: &Devnet) {
+pub async fn until_archived(net: &Devnet) {
     until_archived_by(net, "").await;
 }
 

@@ -52,6 +52,10 @@ pub struct BorrowStatus;
 call!(BorrowStatus => (), "/test/BorrowStatus", &[Role::Operator]);
 
 #[derive(Clone, Serialize, Deserialize)]
+pub struct EndPermit;
+call!(EndPermit => (), "/test/EndPermit", &[Role::Operator]);
+
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Look;
 call!(Look => Seen, "/test/Look", &[Role::Operator]);
 
@@ -151,6 +155,11 @@ async fn run(path: &Path) -> Result<(), Box<dyn std::error::Error>> {
             assert_eq!(ids, Vec::from_iter(again));
             Ok(ids)
         }
+    });
+    let this = replica.clone();
+    node.net.handle(move |_, EndPermit| {
+        this.serve_under(kestrel_raft::Permit::Ended);
+        std::future::ready(Ok(()))
     });
     node.net.handle(|_, Freeze| async {
         let runtime = tokio::runtime::Handle::current();

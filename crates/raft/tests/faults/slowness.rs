@@ -7,7 +7,7 @@ use kestrel_raft::admin::{self, Origin};
 
 use crate::{
     group::{Group, eventually, name},
-    member::Numbering,
+    member::{EndPermit, Numbering},
 };
 
 fn slow_link(delay_ms: u64) -> Fault {
@@ -40,6 +40,17 @@ impl Group {
         };
         eventually(&format!("{key} of {} to be {value}", name(member)), has_it).await;
     }
+}
+
+#[tokio::test]
+async fn a_leader_with_no_permit_hands_the_lead_to_a_member_that_has_one() {
+    let group = Group::of(3).await;
+    let leader = group.leader().await;
+    let peer = group.client.net.peer(&name(leader));
+    let end = async || peer.call(&EndPermit, std::time::Duration::from_secs(5)).await.ok();
+    eventually("the end of its permit", end).await;
+    group.until_another_leads(leader).await;
+    group.client.put(1, 8).await;
 }
 
 #[tokio::test]

@@ -85,6 +85,17 @@ async fn no_key_works_that_was_replaced_while_the_archive_was_away() {
 }
 
 #[tokio::test]
+async fn the_removal_of_a_participant_is_answered_only_once_the_archive_has_it() {
+    let (hosts, _, _nodes) = start().await;
+    let key = B256::from(SecretKey::from(B256::repeat_byte(7)).public());
+    let asked = run(&hosts, &format!("operator set-confirmer birch {key} --unchecked")).await;
+    hosts.approve(&asked, &["--unchecked"]).await.succeeded();
+    let _put_back = take_archive_away(&hosts).await;
+    let asked = run(&hosts, "operator remove-confirmer birch").await;
+    hosts.approve(&asked, &[]).await.failed_naming(&["not_archived"]);
+}
+
+#[tokio::test]
 async fn an_account_for_fees_that_only_followers_know_to_be_replaced_must_be_set_again() {
     let (hosts, cluster, mut nodes) = start().await;
     let client = client_of(cluster.clone());
@@ -116,6 +127,14 @@ async fn reopen_refuses_while_no_verifier_of_a_participant_shows_its_key() {
     until_review_has_begun(&cluster).await;
     let reopen = "operator reopen --confirm-end";
     run(&hosts, reopen).await.failed_naming(&["alder", "no verifier"]);
+    // Harrowgate takes no caller's word that this is a devnet.
+    let (ledger, limit) =
+        (cluster.operator_net().unwrap().group(Role::Ledger), Duration::from_secs(30));
+    let review = ledger.call(&GetReview, limit).await.unwrap().unwrap().0;
+    let end =
+        EndReview { review, is_devnet: true, newest_keys: Vec::new(), lost_fee_account: None };
+    let refusal = ledger.call(&end, limit).await.unwrap_err();
+    assert!(refusal.to_string().contains("no verifier"), "{refusal}");
     others.nodes = cluster.of_role(Role::Verifier).cloned().collect();
     let _verifiers = hosts.spawn(&others, "all");
     run(&hosts, reopen).await.succeeded();

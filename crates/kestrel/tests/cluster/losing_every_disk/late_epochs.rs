@@ -21,8 +21,8 @@ async fn until_epochs_are_used(net: &Devnet, count: usize) {
     eventually("epochs", async || (objects(net, ".mark").len() >= count).then_some(())).await;
 }
 
-#[tokio::test]
-async fn declaring_the_chain_stops_a_log_that_runs_on_a_copy_of_its_folder() {
+/// Stops a chain, and starts other hosts on copies of its folders.
+async fn start_on_copies() -> (Devnet, Devnet) {
     let mut old = start_small(&["--logs", "1"]).await;
     until_archived(&old).await;
     old.stop().await;
@@ -35,6 +35,24 @@ async fn declaring_the_chain_stops_a_log_that_runs_on_a_copy_of_its_folder() {
             assert!(copied.unwrap().success());
         })
         .await;
+    (old, new)
+}
+
+#[tokio::test]
+async fn status_fails_for_as_long_as_a_log_runs_on_a_copy_of_its_folder() {
+    let (mut old, new) = start_on_copies().await;
+    until_status_says(&new, 0, "Epoch 1 in the archive").await;
+    old.restart("log-1");
+    for net in [&old, &new] {
+        until_status_says(net, 1, "another cluster runs on copies").await;
+    }
+    old.kill("log-1").await;
+    until_status_says(&new, 0, "Epoch 1 in the archive").await;
+}
+
+#[tokio::test]
+async fn declaring_the_chain_stops_a_log_that_runs_on_a_copy_of_its_folder() {
+    let (mut old, new) = start_on_copies().await;
     let paid = pay(&new.client, DEV_KEYS[0], PAYEE).await;
     until_archived(&new).await;
     old.restart("log-1");

@@ -1,5 +1,8 @@
 //! The lease: old hosts stop before new ones serve, whatever they reach and however they were stopped.
 
+mod empty_stores;
+mod pauses;
+
 use std::{fs, os::unix::fs::symlink, time::Duration};
 
 use alloy_primitives::{Address, Bytes};
@@ -205,19 +208,23 @@ async fn freeze_through_a_takeover(meanwhile: fn(&Devnet)) -> (Devnet, Devnet) {
     signal(&old, Signal::SIGSTOP);
     meanwhile(&old);
     take_over(&new).await;
+    wake_to_waiting_requests(&old).await;
+    (old, new)
+}
+
+async fn wake_to_waiting_requests(old: &Devnet) {
     let wake = async {
         // The requests are waiting in the frozen node's sockets by then.
         sleep(Duration::from_millis(500)).await;
-        signal(&old, Signal::SIGCONT);
+        signal(old, Signal::SIGCONT);
     };
     let (read, written, ()) = tokio::join!(
-        join_all((0..8).map(|_| reads(&old))),
-        join_all((0..8).map(|_| transfers(&old))),
+        join_all((0..8).map(|_| reads(old))),
+        join_all((0..8).map(|_| transfers(old))),
         wake
     );
     assert!(!read.contains(&true), "a replaced host has answered a read");
     assert!(!written.contains(&true), "a replaced host has acknowledged a transfer");
-    (old, new)
 }
 
 #[tokio::test]
@@ -348,6 +355,21 @@ async fn replicas_that_restart_in_turn_while_the_archive_is_away_borrow_the_leas
     }
     until_it_transfers(&net).await;
     until_status_says(&net, 1, "has missed a renewal, and stops in").await;
+}
+
+#[tokio::test]
+async fn a_second_confirmation_extends_the_group_that_the_first_one_missed() {
+    let mut net = start_on_a_mount(&[], &REPLICAS).await;
+    net.kill("ledger-1").await;
+    unmount(&net);
+    let extends = async |net: &Devnet, name| {
+        let is_extended = |it: &str| it.starts_with(name) && it.contains("without the archive for");
+        net.run(&["replica", "confirm-epoch"]).await.stdout.lines().any(is_extended).then_some(())
+    };
+    eventually("the log's extension", async || extends(&net, "log-1").await).await;
+    net.restart("ledger-1");
+    eventually("the ledger's extension", async || extends(&net, "ledger-1").await).await;
+    until_it_transfers(&net).await;
 }
 
 /// To these hosts, no time passes but on their wall clocks.

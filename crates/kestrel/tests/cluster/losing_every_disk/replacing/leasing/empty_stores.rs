@@ -1,0 +1,61 @@
+//! An empty place becomes a store only at an operator's word, whatever the order of the steps.
+
+use super::*;
+use crate::archiving::files_under;
+
+#[tokio::test]
+async fn a_restore_that_has_never_served_needs_old_hosts_off_with_no_store_or_an_empty_one() {
+    let (mut old, mut new) = start_with_spare_hosts(&[]).await;
+    for name in REPLICAS {
+        new.kill(name).await;
+        restart_on_the_mount(&mut new, name);
+    }
+    new.run(&["bootstrap", "--last-generation", "0"]).await.succeeded();
+    let assert_is_refused = async |need| {
+        for name in REPLICAS {
+            until_it_needs(&new, name, need).await;
+        }
+        let asks_for_the_flag = async || {
+            let ran = new.run(&["replica", "confirm-epoch"]).await;
+            assert_eq!(ran.code, Some(1), "{ran:?}");
+            (ran.stdout.matches("--old-hosts-off").count() == REPLICAS.len()).then_some(())
+        };
+        eventually("both groups to refuse", asks_for_the_flag).await;
+        assert_serves_nobody(&new, RESTORE_LOSS).await;
+    };
+    assert_is_refused("archive").await;
+    mount_an_empty_folder(&new);
+    assert_is_refused("operator").await;
+    until_it_transfers(&old).await;
+
+    old.stop().await;
+    let serves = async || {
+        new.run(&["replica", "confirm-epoch", "--old-hosts-off"]).await;
+        reads(&new).await.then_some(())
+    };
+    eventually("a read", serves).await;
+}
+
+#[tokio::test]
+async fn an_upload_to_an_unmounted_folder_does_not_count_for_a_change_of_key() {
+    let net = start_on_a_mount(&[], &REPLICAS).await;
+    mount_an_empty_folder(&net);
+    net.run(&["operator", "rotate-key", "ledger"]).await.failed_naming(&["not_archived"]);
+}
+
+/// A later takeover would claim only in the real store, and never stop a lease from the other.
+#[tokio::test]
+async fn a_confirmation_makes_no_store_of_one_hosts_unmounted_folder() {
+    let net = start_on_a_mount(&[], &["ledger-1"]).await;
+    mount_an_empty_folder(&net);
+    until_status_says(&net, 1, "has no record of this chain").await;
+    let is_refused = async || {
+        let ran = net.run(&["replica", "confirm-epoch"]).await;
+        let mut written = files_under(&net.home().join("empty"));
+        written.retain(|it| it.to_string_lossy().contains("/epochs/store-"));
+        assert!(written.is_empty(), "{written:?} after {ran:?}");
+        assert!(!ran.stdout.contains("ledger-1         confirmed"), "{ran:?}");
+        ran.stdout.find("other replicas find the chain's")
+    };
+    eventually("a refusal", is_refused).await;
+}
