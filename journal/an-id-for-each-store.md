@@ -53,3 +53,10 @@ It deletes `is_blank`, `Book::has_settled`, `Book::has_any_claim` and the check 
 
 `an_empty_place_gives_no_lease_whenever_it_takes_that_of_a_store` swaps either store after each call in turn, in seven situations that include both upgrades.
 In the seeded search a task used to keep the store that it began with. Each call now goes through its host's mount, which may hang or lead to that host's bare folder from any call on, and that folder keeps what has landed in it. The operator's confirmations go through those mounts too.
+
+The search's first failure, at seed 610, was no bug. A replica had taken its bare folder for the chain's first second store, and a later takeover rightly refused to go on without it. The search's operator now names that place as gone.
+
+`tests/planted-bugs/epochs` has eight new bugs. The search catches five of them within its 1,500 seeds. It misses the two in how replicas give IDs, which the test above catches, and a look from before a pause, which has a test of its own.
+It does not empty the real store, and its chains never start in a store from before IDs.
+
+On real processes, the script that first showed the bug swapped the folder 580 times, and nothing landed in its `epochs/`.
