@@ -594,6 +594,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 ### Wallets
 
 - [A bank that was its own wallet could not rejoin](bugs/a-bank-that-was-its-own-wallet-could-not-rejoin.md)
+- [A bare mount point became a store](bugs/a-bare-mount-point-became-a-store.md)
 - [A batch rejected a wallet that it had just funded](bugs/a-batch-rejected-a-wallet-that-it-had-funded.md) (overturned by: [a-batch-is-judged-in-order](a-batch-is-judged-in-order.md))
 - [A batch went on past a send that it had left in doubt](bugs/a-batch-went-on-past-a-send-in-doubt.md) (overturned by: [a-batch-is-judged-in-order](a-batch-is-judged-in-order.md))
 - [A blocked sender's refusal could not be traced or simulated](bugs/a-blocked-sender-in-traces-and-simulations.md)
@@ -651,6 +652,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A stranger's heavy calls failed Hardhat Ignition's simulation](bugs/a-strangers-heavy-calls-failed-deployments.md)
 - [A test of resends raced the log](bugs/a-test-of-resends-raced-the-log.md)
 - [A trace lacked a delegation's refund](bugs/a-trace-lacked-a-delegations-refund.md)
+- [A `kestrelWallet` left the ID out](bugs/a-wallet-left-the-id-out.md)
 - [A watcher that began in an outage missed events](bugs/a-watcher-that-began-in-an-outage-missed-events.md)
 - [A node that raised an alarm died of SIGPIPE](bugs/an-alarmed-node-died-of-sigpipe.md)
 - [An election ended an edit after its `closesBy`](bugs/an-election-ended-an-edit-late.md)
@@ -668,6 +670,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A power cut lost filters](bugs/filters-and-power-cuts.md)
 - [Saved filters repeated logs on an old disk, and skipped them after a hang-up](bugs/filters-on-old-disks.md)
 - [Log filters skipped events](bugs/filters-that-skipped-logs.md)
+- [`firstNonce` passed a copy with half a payment](bugs/first-nonce-passed-half-a-payment.md)
 - [New subscriptions waited for others' reads of the archive](bugs/first-statuses-waited-for-the-archive.md)
 - [Forked workers took each other's replies](bugs/forked-workers-took-each-others-replies.md)
 - [Four addresses locked everybody else out](bugs/four-addresses-locked-others-out.md)

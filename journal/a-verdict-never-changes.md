@@ -25,8 +25,10 @@ Assume that a copy always exists. Then only these end an attempt: a final status
 A store is made by `createStore`, which adds one record: the wallet's address, with the chain's genesis hash. It fails if that exists, so that no program calls it at each start.
 
 - **Making it implicitly for a wallet whose nonce is 0** would have kept every old program working on a new store. But a first payment that is refused, or still on its way, leaves the nonce at 0, and would be paid again after a failed mount.
-- **Naming an old store when it is first opened** would tie it for good to a test chain that it met by mistake. So an old store stays unnamed. It is known by having a record of the wallet, and each of its `paid` is looked up on the chain.
+- **Naming an old store when it is first opened** would tie it for good to a test chain that it met by mistake. So an old store stays unnamed. It is known by having an old record of the wallet, and each old `paid` is looked up on the chain.
 - **One wallet for each store** would have refused the old stores that several wallets share.
+
+The first version had the genesis only in that one record, and [a tester paid twice through it](bugs/a-bare-mount-point-became-a-store.md). Every record now has it.
 
 ## The search
 
@@ -40,6 +42,7 @@ It leaves out recoveries that undo final blocks, queued nonces, and the code tha
 
 - A rejection that may pass, such as `insufficient_funds`, is `unknown` until `acceptBefore`, which is 60 s by default. Bytes with no such limit stay `unknown` until they pass or their nonce is spent.
 - The ID adds 4,300 gas to each transaction of `kestrelWallet`, `withDeadlines` and `acceptBefore`. `ACCEPT_BEFORE_GAS` has risen to match.
+- `acceptBefore` is random, so a program that signs again from saved fields, and not from saved bytes, makes a rival of its own payment.
 - A new store needs one call. Each `Payer` reads block 0 once, which an old chain may have only in its archive, so a payer that starts while the archive is away may say `unknown`.
 - In a browser, a library's own send that is rejected for a reason that may pass throws `InDoubt`. Two tabs that send the same bytes, with no ID, are both told that they did.
 

@@ -12,4 +12,4 @@
 
 **What remains.** An old attempt that waits behind a free nonce shows at no node, and runs once the copy fills that gap. So the guide still says to wait until the old attempts have expired.
 
-**Test.** "a copy of the store pays nothing again whose nonce an unseen attempt takes" in `tests/clients/paying.test.ts`.
+**Test.** "a copy of the store pays nothing again whose nonce an unseen attempt takes" in `tests/clients/stores.test.ts`.

@@ -10,4 +10,4 @@
 
 **Fix.** [`createStore` names the wallet and the genesis](../a-verdict-never-changes.md#the-store), and `pay` checks both before it reads and before it saves an attempt. A store of an earlier release still opens. The folder syncs each file itself.
 
-**Tests.** "an empty folder, another wallet's store and another chain's pay nothing" and "a store that names no chain opens, and pays nothing again" in `tests/clients/paying.test.ts`.
+**Tests.** "an empty folder, another wallet's store and another chain's pay nothing" and "a store that names no chain opens, and pays nothing again" in `tests/clients/stores.test.ts`.

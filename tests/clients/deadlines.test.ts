@@ -10,7 +10,7 @@ import {
   withDeadlines as signerWithDeadlines,
 } from "kestrel-client/ethers";
 import { kestrelTransport, kestrelWallet, withDeadlines } from "kestrel-client/viem";
-import { type Hex, createWalletClient, publicActions } from "viem";
+import { type Hex, createWalletClient, parseTransaction, publicActions } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
 import { kestrel } from "../../examples/typescript/kestrel.ts";
 import { PATIENCE_MS, devKey, eventually, startDevnet } from "../devnet.ts";
@@ -85,6 +85,15 @@ with patch("time.time", lambda: 1):
     async () => acceptBefore(1),
   ];
   for (const list of lists) assert.notDeepEqual(await list(), await list());
+});
+
+test("viem's wallet signs the entries even if a call names another chain object", async () => {
+  const wallet = kestrelWallet(privateKeyToAccount(newKey()), kestrel, net.url);
+  const payment = { chain: kestrel, to: PAYEE, gasPrice: 2n * 10n ** 9n } as const;
+  const request = await wallet.prepareTransactionRequest(payment);
+  const signed = (await wallet.signTransaction(request)) as `0x01${string}`;
+  const { accessList, gas } = parseTransaction(signed);
+  assert.deepEqual([accessList?.length, gas], [2, request.gas + 6_700n]);
 });
 
 test("ethers' entries outlast a `NonceManager` and a change of provider", async () => {

@@ -1,60 +1,20 @@
 // `pay` in each client package, as programs that are killed, repeated and run side by side.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { cpSync, mkdtempSync, readFileSync } from "node:fs";
+import { readFileSync } from "node:fs";
 import { join } from "node:path";
-import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { Connection, Payer } from "kestrel-client";
-import { FolderStore } from "kestrel-client/folder";
-import { type Hex, getAddress, keccak256, parseEther, parseTransaction, toHex } from "viem";
+import { type Hex, getAddress, keccak256, parseTransaction, toHex } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
-import { PATIENCE_MS, devKey, eventually, post, request, startDevnet } from "../devnet.ts";
-import { MISSING_ALLOCATION, withdrawal } from "./fixtures.ts";
+import { PATIENCE_MS, eventually, request } from "../devnet.ts";
+import { MISSING_ALLOCATION } from "./fixtures.ts";
 import { type Asked, failure, forward, http, result, serve } from "./proxy.ts";
+import { isFill, isSend, net, newKey, newWallet, type Library, withdraw } from "./payers.ts";
 
-const net = await startDevnet({ wallets: "40" });
-const otherChain = await startDevnet({ rpcs: "1" });
-const PROGRAMS = {
-  viem: ["node", "--import", "tsx", "tests/clients/payer.ts", "viem"],
-  ethers: ["node", "--import", "tsx", "tests/clients/payer.ts", "ethers"],
-  web3: ["python", "tests/clients/python_payer.py"],
-};
-type Library = keyof typeof PROGRAMS;
-let wallets = 0;
-const newFolder = () => mkdtempSync(join(net.dir, "payments-"));
-const payerOf = (key: Hex, folder: string, url = net.url) =>
-  new Payer(new Connection(url), privateKeyToAccount(key), new FolderStore(folder));
-
-/** A new wallet, with a store and a payee of its own. */
-async function newWallet() {
-  const [key, to] = [devKey(wallets), toHex(0x7700 + wallets++, { size: 20 })];
-  const store = newFolder();
-  await payerOf(key, store).createStore();
-  const start = (library: Library, payments: object[], url = net.url, folder = store) => {
-    const [program, ...args] = PROGRAMS[library];
-    const all = [...args, url, key, folder, JSON.stringify(payments)];
-    return spawn(program, all, { stdio: ["ignore", "pipe", "inherit"] });
-  };
-  const pay = async (...args: Parameters<typeof start>) => {
-    const lines = (await text(start(...args).stdout)).trim().split("\n");
-    return lines.toSorted().map((line) => line.split(" ")[1]);
-  };
-  const transfer = (id: string, value = 1) => ({ id, to, value: String(value) });
-  const received = async () => Number((await post(net.url, request("eth_getBalance", to))).result);
-  return { start, pay, transfer, received, store, key, to };
-}
-
-const withdraw = (id: string, allocation: Hex) => {
-  const [to, value] = [net.cluster.gateway, String(parseEther("2"))];
-  return { id, to, value, data: withdrawal(allocation) };
-};
 const late = () =>
   failure(-32003, "expired: this transaction had to be accepted before…", { reason: "expired" });
-const isFill = (asked: Asked) => asked.method === "eth_fillTransaction";
-const isSend = (asked: Asked) => asked.method === "eth_sendRawTransaction";
 
 test("programs in every library that pay the same list side by side make each payment once", async () => {
   const { pay, transfer, received } = await newWallet();
@@ -211,95 +171,6 @@ for (const library of ["viem", "web3"] as const) {
     assert.deepEqual([await pay(library, [transfer("a")]), await received()], [["paid"], 1]);
   });
 
-  test(`${library}: an empty folder, another wallet's store and another chain's pay nothing`, async () => {
-    const { pay, transfer, received, key, store } = await newWallet();
-    assert.deepEqual(await pay(library, [transfer("a")]), ["paid"]);
-    const others = await newWallet();
-    assert.deepEqual(await others.pay(library, [others.transfer("b")]), ["paid"]);
-    const wrong = [
-      [net.url, newFolder()],
-      [net.url, others.store],
-      [otherChain.url, store],
-    ];
-    for (const [url, folder] of wrong) {
-      assert.deepEqual(await pay(library, [transfer("a")], url, folder), ["WrongStore"]);
-    }
-    await assert.rejects(payerOf(key, store).createStore(), { name: "WrongStore" });
-    assert.equal(await received(), 1);
-  });
-
-  test(`${library}: a store that names no chain opens, and pays nothing again`, async () => {
-    const key = devKey(wallets++);
-    const [account, folder, to] = [
-      privateKeyToAccount(key),
-      newFolder(),
-      toHex(0x8800 + wallets, { size: 20 }),
-    ];
-    const terms = { from: account.address.toLowerCase(), to, value: "0x0", data: "0x" };
-    // These are the records of commit 709bc6a5's packages. Python's have spaces.
-    const save = (name: string, record: object) => {
-      const json = JSON.stringify({ terms, ...record });
-      return new FolderStore(folder).add(
-        name,
-        library === "web3" ? json.replaceAll(":", ": ") : json,
-      );
-    };
-    const sign = (nonce: number) =>
-      account.signTransaction({ chainId: 7447, to, nonce, gas: 30_000n, gasPrice: 2n * 10n ** 9n });
-    const [connection, made, sent] = [new Connection(net.url), await sign(0), await sign(1)];
-    await connection.settle(made);
-    await connection.deliver(sent);
-    await save("0 made", { signed: made });
-    await save("1 made", { hash: keccak256(made), blockNumber: "1" });
-    await save("0 sent", { signed: sent });
-    await save("0 unsent", { signed: await sign(2) });
-    await save("0 failed", { signed: await sign(9) });
-    await save("1 failed", {
-      hash: keccak256(await sign(9)),
-      verdict: "not paid",
-      reason: "expired",
-    });
-    const pay = async (id: string, url = net.url) => {
-      const [program, ...args] = PROGRAMS[library];
-      const payments = JSON.stringify([{ id, to, value: "0" }]);
-      return net.run("env", "FIRST_NONCE=3", program, ...args, url, key, folder, payments);
-    };
-    assert.equal(await pay("made", otherChain.url), "0 WrongStore");
-    for (const id of ["made", "sent", "unsent", "new"]) assert.equal(await pay(id), "0 paid");
-    assert.equal(await pay("failed"), "0 expired");
-    const count = request("eth_getTransactionCount", account.address, "pending");
-    assert.equal((await post(net.url, count)).result, "0x4");
-  });
-
-  test(`${library}: an old copy of the store pays nothing, and fails nothing`, async () => {
-    const { pay, transfer, received, store } = await newWallet();
-    const later = [transfer("b"), withdraw("c", await net.allocate("2"))];
-    assert.deepEqual(await pay(library, [transfer("a")]), ["paid"]);
-    cpSync(store, `${store}-old`, { recursive: true });
-    assert.deepEqual(await pay(library, later), ["paid", "paid"]);
-    const ends = await pay(library, [transfer("a"), ...later], net.url, `${store}-old`);
-    assert.deepEqual([...ends, await received()], ["paid", "StoreIsBehind", "StoreIsBehind", 2]);
-  });
-
-  test(`${library}: a copy of the store pays nothing again whose nonce an unseen attempt takes`, async (t) => {
-    const { start, pay, transfer, received, store } = await newWallet();
-    cpSync(store, `${store}-copy`, { recursive: true });
-    let unseen: Asked | undefined;
-    const silent = await serve(t, (asked) =>
-      isSend(asked) ? ((unseen = asked), "hang") : forward(net.url, asked),
-    );
-    const old = start(library, [{ ...transfer("a"), acceptWithinMs: PATIENCE_MS }], silent);
-    await eventually("its send", () => unseen);
-    old.kill("SIGKILL");
-    const overtaking = await serve(t, async (asked) => {
-      if (isSend(asked))
-        await eventually("the payment", () => forward(net.url, unseen!).then(received));
-      return forward(net.url, asked);
-    });
-    const ends = await pay(library, [transfer("a")], overtaking, `${store}-copy`);
-    assert.deepEqual([...ends, await received()], ["unknown", 1]);
-  });
-
   test(`${library}: an address with a wrong checksum, and data with no 0x, pay nothing`, async () => {
     const { pay, transfer } = await newWallet();
     const right = getAddress("0x1f9840a85d5af5bf1d1762f925bdaddc4201f984");
@@ -348,7 +219,7 @@ test("forked Python workers share no socket and no lock with their parent", asyn
 });
 
 test("a signer or a store that hangs holds up no payment past its time limit", async () => {
-  const [account, records] = [privateKeyToAccount(devKey(wallets++)), new Map<string, string>()];
+  const [account, records] = [privateKeyToAccount(newKey()), new Map<string, string>()];
   let hanging = "";
   const unless = <T>(step: string, work: () => T) =>
     step === hanging ? new Promise<never>(() => {}) : Promise.resolve(work());

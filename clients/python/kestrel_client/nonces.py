@@ -1,9 +1,11 @@
 """Finds that a store is older than its wallet, before that makes a payment again.
 
-Each attempt's hash is saved under its nonce before it is sent. So if the transaction before the
-next nonce is one of those, the store has all that was signed up to then.
+Each attempt's hash and key are saved under its nonce, before the attempt itself. So if the
+transaction before the next nonce is an attempt that the store has, it has all that was signed up
+to then.
 """
 
+import json
 from collections.abc import Callable
 from itertools import count, takewhile
 from typing import Any
@@ -35,13 +37,21 @@ class Nonces:
         if nonce <= self.first:
             return
         saved = (self.store.get(self.key(nonce - 1, place)) for place in count())
-        if not (hashes := list(takewhile(bool, saved))):
-            raise StoreIsBehind(
-                f"the wallet has used nonce {nonce - 1}, which this store does not know: either "
-                "the store is an old copy, or something else signs with the wallet's key"
-            )
-        if not any((it := status_of(str(each))) and it["status"] not in FREE for each in hashes):
-            raise NonceIsFree(f"no transaction of this store has nonce {nonce - 1} now")
+        attempts = [json.loads(str(it)) for it in takewhile(bool, saved)]
+        for tx_hash, key in attempts:
+            if (found := status_of(tx_hash)) and found["status"] not in FREE:
+                # A copy can end between the two writes.
+                if tx_hash in (self.store.get(key) or ""):
+                    return
+                break
+        else:
+            if attempts:
+                raise NonceIsFree(f"no transaction of this store has nonce {nonce - 1} now")
+        raise StoreIsBehind(
+            f"the wallet has used nonce {nonce - 1}, which this store does not know: either "
+            "the store is an old copy, or something else signs with the wallet's key"
+        )
 
-    def save(self, nonce: int, tx_hash: str) -> None:
-        next(it for it in count() if self.store.add(self.key(nonce, it), tx_hash) == tx_hash)
+    def save(self, nonce: int, tx_hash: str, key: str) -> None:
+        value = json.dumps([tx_hash, key])
+        next(it for it in count() if self.store.add(self.key(nonce, it), value) == value)

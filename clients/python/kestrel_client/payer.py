@@ -45,6 +45,7 @@ class Order:
             raise ValueError("timeout_s must be 0 or more")
         self.id, self.given, self.terms = id, given, terms_of(sender, given)
         self.until = time.monotonic() + timeout_s
+        self.genesis: str | None = None
         # It has the wallet's lock while it is its turn to take a nonce.
         self.turn = ExitStack()
 
@@ -52,7 +53,7 @@ class Order:
     def left_s(self) -> float:
         return min(max(self.until - time.monotonic(), 0), threading.TIMEOUT_MAX)
 
-    def parse(self, record: str) -> Entry:
+    def parse(self, record: str) -> dict[str, Any]:
         entry: dict[str, Any] = json.loads(record)
         if entry.pop("terms") != self.terms:
             raise IdReused(f"the ID {self.id!r} is that of a payment with other terms")
@@ -108,8 +109,11 @@ class Payer:
         key, ask = f"{state.place} {order.id}", partial(self._ask, order)
 
         def stored(record: str | None) -> Event:
-            entry = None if record is None else order.parse(record)
-            if state.action == "read" and entry and "blockNumber" in entry:
+            if record is None:
+                return Event("stored")
+            entry = order.parse(record)
+            self._owner.check_chain(genesis := entry.pop("genesis", None), ask)
+            if not genesis and "blockNumber" in entry:
                 self._owner.check_paid(entry["hash"], ask)
             return Event("stored", entry)
 
@@ -118,7 +122,7 @@ class Payer:
         match state.action:
             case "read":
                 if state.place == 0:
-                    self._owner.check(ask)
+                    order.genesis = self._owner.check(ask)
                 return stored(self._store.get(key))
             case "sign":
                 if not (turn := self._turn.get()).acquire(timeout=order.left_s):
@@ -128,21 +132,22 @@ class Payer:
                     return stored(other)
                 outbid = None if state.outbid is None else int(state.outbid)
                 try:
-                    entry = self._sign(order, outbid)
+                    entry = self._sign(order, key, outbid)
                 except NonceIsFree:
-                    entry = self._sign(order, outbid)
-                # The volume may have gone while this waited.
-                self._owner.check(ask)
+                    entry = self._sign(order, key, outbid)
                 return Event("signed", entry)
             case "save":
-                record = json.dumps({"terms": order.terms, **held(state)})
-                return stored(self._store.add(key, record))
+                own = json.dumps({"terms": order.terms, "genesis": order.genesis, **held(state)})
+                record = self._store.add(key, own)
+                # It counts only if the volume had not gone when it was written.
+                self._owner.check(ask)
+                return stored(record)
         return None
 
     def _ask(self, order: Order, method: str, *params: object) -> Any:
         return self._connection.request(method, params, timeout_s=order.left_s)
 
-    def _sign(self, order: Order, outbid: int | None) -> Entry:
+    def _sign(self, order: Order, key: str, outbid: int | None) -> Entry:
         """A payment whose estimate fails ends there."""
         ask = partial(self._ask, order)
 
@@ -178,7 +183,7 @@ class Payer:
         transaction |= {"value": int(terms["value"], 16), "data": terms["data"]}
         signed = as_hex(self._account.sign_transaction(transaction).raw_transaction)
         if self._nonces:
-            self._nonces.save(transaction["nonce"], hash_of(signed))
+            self._nonces.save(transaction["nonce"], hash_of(signed), key)
         return {"signed": signed, "hash": hash_of(signed), "tip": str(tip)}
 
 

@@ -43,23 +43,30 @@ class Owner:
         self.store.add(self.key, self.genesis_hash(ask))
         self.check(ask)
 
-    def check(self, ask: Ask) -> None:
-        """Raises unless the store is this wallet's, and names no other chain."""
-        some = getattr(self.store, "some", None)
-        if named := self.store.get(self.key):
-            if named != (genesis := self.genesis_hash(ask)):
-                raise WrongStore(
-                    f"the store is of the chain with genesis {named}, and not {genesis}"
-                )
-        elif some and not some(re.compile(f'"from": ?"{self.address}"').search):
+    def check(self, ask: Ask) -> str:
+        """Raises unless the store is this wallet's, and names no other chain. Gives the genesis."""
+        named, some = self.store.get(self.key), getattr(self.store, "some", None)
+        if not named and some and not some(self.is_old):
             raise WrongStore(
                 f"this is no store of {self.address}: check that its volume is mounted, or if "
                 "this wallet has never had one, call `create_store` once"
             )
+        return self.check_chain(named, ask)
+
+    def is_old(self, value: str) -> bool:
+        """A record with a genesis may have been left in a mount point after its volume had gone."""
+        return bool(re.search(f'"from": ?"{self.address}"', value)) and '"genesis"' not in value
+
+    def check_chain(self, named: str | None, ask: Ask) -> str:
+        """The store and each record name their chain, unless an earlier release wrote them."""
+        genesis = self.genesis_hash(ask)
+        if named and named != genesis:
+            raise WrongStore(f"the store is of the chain with genesis {named}, and not {genesis}")
+        return genesis
 
     def check_paid(self, tx_hash: str, ask: Ask) -> None:
-        """A store that names no chain may have been used on another, so the chain must know it."""
-        if not self.store.get(self.key) and not ask("kestrel_getTransactionStatus", tx_hash):
+        """A `paid` that names no chain may be another's, so this chain must know it."""
+        if not ask("kestrel_getTransactionStatus", tx_hash):
             raise WrongStore(
                 f"the store has {tx_hash} as paid, but this chain lacks it: either the store is "
                 "of another chain, or a restore has undone the payment"

@@ -1,7 +1,7 @@
 // Finds that a store is older than its wallet, before that makes a payment again.
 //
-// Each attempt's hash is saved under its nonce before it is sent. So if the transaction before the
-// next nonce is one of those, the store has all that was signed up to then.
+// Each attempt's hash and key are saved under its nonce, before the attempt itself. So if the transaction
+// before the next nonce is an attempt that the store has, it has all that was signed up to then.
 
 import { CallersError, type Hex, KestrelError } from "./errors.ts";
 import type { Store } from "./store.ts";
@@ -34,16 +34,21 @@ export class Nonces {
   async check(nonce: number, statusOf: (hash: string) => Promise<unknown>) {
     if (nonce <= this.first) return;
     let place = 0;
-    for (let hash; (hash = await this.store.get(this.#key(nonce - 1, place))); place++) {
+    for (let value; (value = await this.store.get(this.#key(nonce - 1, place))); place++) {
+      const [hash, key] = JSON.parse(value);
       const found = (await statusOf(hash)) as { status: string } | null;
-      if (found && !FREE.includes(found.status)) return;
+      if (!found || FREE.includes(found.status)) continue;
+      // A copy can end between the two writes.
+      if ((await this.store.get(key))?.includes(hash)) return;
+      throw new StoreIsBehind(nonce - 1);
     }
     if (place === 0) throw new StoreIsBehind(nonce - 1);
     throw new NonceIsFree(`no transaction of this store has nonce ${nonce - 1} now`);
   }
 
-  async save(nonce: number, hash: Hex) {
-    for (let place = 0; (await this.store.add(this.#key(nonce, place), hash)) !== hash;) place++;
+  async save(nonce: number, hash: Hex, key: string) {
+    const value = JSON.stringify([hash, key]);
+    for (let place = 0; (await this.store.add(this.#key(nonce, place), value)) !== value;) place++;
   }
 
   #key(nonce: number, place: number) {

@@ -54,6 +54,7 @@ interface Order extends Paying {
   id: string;
   terms: Terms;
   signal: AbortSignal;
+  genesis?: Hex;
   /** It has this while it is its turn to take a nonce. */
   endTurn?: () => void;
 }
@@ -117,32 +118,37 @@ export class Payer {
     const inTime = <T>(work: Promise<T>) => unlessAborted(work, signal);
     const key = `${place} ${id}`;
     const stored = async (record?: string): Promise<Event> => {
-      const entry = record == null ? null : parse(order, record);
-      if (action === "read" && entry && "blockNumber" in entry) {
+      if (record == null) return { type: "stored", entry: null };
+      const [entry, genesis] = parse(order, record);
+      await inTime(this.#owner.checkChain(genesis, signal));
+      if (!genesis && "blockNumber" in entry)
         await inTime(this.#owner.checkPaid(entry.hash!, signal));
-      }
       return { type: "stored", entry };
     };
     if (!state.fresh && !(action === "save" && "signed" in entry!)) order.endTurn?.();
     switch (action) {
       case "read":
-        if (place === 0) await inTime(this.#owner.check(signal));
+        if (place === 0) order.genesis = await inTime(this.#owner.check(signal));
         return stored(await inTime(this.store.get(key)));
       case "sign": {
         await this.#takeTurn(order);
         const other = await inTime(this.store.get(key));
         if (other != null) return stored(other);
-        const sign = () => this.#sign(order, outbid === undefined ? undefined : BigInt(outbid));
+        const sign = () =>
+          this.#sign(order, key, outbid === undefined ? undefined : BigInt(outbid));
         const entry = await sign().catch((error) => {
           if (error instanceof NonceIsFree) return sign();
           throw error;
         });
-        // The volume may have gone while this waited.
-        await inTime(this.#owner.check(signal));
         return { type: "signed", entry };
       }
-      case "save":
-        return stored(await inTime(this.store.add(key, JSON.stringify({ terms, ...entry }))));
+      case "save": {
+        const own = JSON.stringify({ terms, genesis: order.genesis, ...entry });
+        const record = await inTime(this.store.add(key, own));
+        // It counts only if the volume had not gone when it was written.
+        await inTime(this.#owner.check(signal));
+        return stored(record);
+      }
     }
   }
 
@@ -154,7 +160,7 @@ export class Payer {
   }
 
   /** A payment whose estimate fails ends there. */
-  async #sign(order: Order, outbid?: bigint): Promise<Entry> {
+  async #sign(order: Order, key: string, outbid?: bigint): Promise<Entry> {
     const { terms, signal, acceptWithinMs = ACCEPT_WITHIN_MS } = order;
     const entries = () => acceptBefore(Date.now() + acceptWithinMs);
     const ask = (method: string, ...params: unknown[]) =>
@@ -193,7 +199,7 @@ export class Payer {
     });
     const signed = await unlessAborted(signing, signal);
     const hash = hashOf(signed);
-    if (this.#nonces) await unlessAborted(this.#nonces.save(Number(tx.nonce), hash), signal);
+    if (this.#nonces) await unlessAborted(this.#nonces.save(Number(tx.nonce), hash, key), signal);
     return { signed, hash, tip: `${tip}` };
   }
 }
@@ -209,8 +215,8 @@ function faultIn({ code, reason, message }: NodeError): Reason | undefined {
   return reason ?? (isShort ? "insufficient_funds" : "estimate_failed");
 }
 
-function parse({ id, terms }: Order, record: string): Entry {
-  const { terms: saved, ...entry } = JSON.parse(record);
+function parse({ id, terms }: Order, record: string): [Entry, genesis?: Hex] {
+  const { terms: saved, genesis, ...entry } = JSON.parse(record);
   if (Object.entries(terms).some(([name, it]) => saved[name] !== it)) throw new IdReused(id);
-  return entry.signed ? { ...entry, hash: hashOf(entry.signed) } : entry;
+  return [entry.signed ? { ...entry, hash: hashOf(entry.signed) } : entry, genesis];
 }

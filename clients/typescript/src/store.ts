@@ -42,25 +42,30 @@ export class Owner {
     await this.check(signal);
   }
 
-  /** Throws unless the store is this wallet's, and names no other chain. */
+  /** Throws unless the store is this wallet's, and names no other chain. Gives the chain's genesis. */
   async check(signal: AbortSignal) {
     const named = await this.store.get(this.#key);
-    if (named) {
-      const genesis = await this.#genesisHash(signal);
-      if (named === genesis) return;
-      throw new WrongStore(`the store is of the chain with genesis ${named}, and not ${genesis}`);
+    // A record with a genesis may be one that was left in a mount point after its volume had gone.
+    const isOld = (value: string) =>
+      new RegExp(`"from": ?"${this.#address}"`).test(value) && !value.includes('"genesis"');
+    if (!named && this.store.some && !(await this.store.some(isOld))) {
+      throw new WrongStore(
+        `this is no store of ${this.#address}: check that its volume is mounted, or if this ` +
+          "wallet has never had one, call `createStore` once",
+      );
     }
-    const isOwn = (value: string) => new RegExp(`"from": ?"${this.#address}"`).test(value);
-    if (!this.store.some || (await this.store.some(isOwn))) return;
-    throw new WrongStore(
-      `this is no store of ${this.#address}: check that its volume is mounted, or if this wallet ` +
-        "has never had one, call `createStore` once",
-    );
+    return this.checkChain(named, signal);
   }
 
-  /** A store that names no chain may have been used on another, so the chain must know its `paid`. */
+  /** The store and each of its records name their chain, unless an earlier release wrote them. */
+  async checkChain(named: string | undefined, signal: AbortSignal) {
+    const genesis = await this.#genesisHash(signal);
+    if (!named || named === genesis) return genesis;
+    throw new WrongStore(`the store is of the chain with genesis ${named}, and not ${genesis}`);
+  }
+
+  /** A `paid` that names no chain may be another's, so this chain must know it. */
   async checkPaid(hash: Hex, signal: AbortSignal) {
-    if (await this.store.get(this.#key)) return;
     const call = { method: "kestrel_getTransactionStatus", params: [hash] };
     if (await this.connection.request(call, { signal })) return;
     throw new WrongStore(

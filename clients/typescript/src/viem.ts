@@ -1,4 +1,5 @@
 import {
+  type AccessList,
   BaseError,
   type Chain,
   type EIP1193RequestFn,
@@ -25,7 +26,14 @@ export function kestrelWallet<A extends LocalAccount, C extends Chain>(
 ): WalletClient<ReturnType<typeof kestrelTransport>, C, A> {
   const viewer = account.sign && { sign: account.sign.bind(account) };
   const transport = kestrelTransport(connectionTo(target, { viewer, chainId: chain.id }));
-  return createWalletClient({ account, chain: withDeadlines(chain), transport }) as never;
+  // A call that names a chain is prepared without this one's hook, so signing adds what is missing.
+  const signTransaction: LocalAccount["signTransaction"] = (transaction, options) => {
+    const type = transaction.type === "legacy" ? "eip2930" : transaction.type;
+    const whole = withEntries({ ...transaction, type }, ACCEPT_WITHIN_MS);
+    return account.signTransaction(whole as typeof transaction, options);
+  };
+  const signer = { ...account, signTransaction };
+  return createWalletClient({ account: signer, chain: withDeadlines(chain), transport }) as never;
 }
 
 /** The chain, on which each transaction that viem prepares for a local account has an ID and `acceptBefore`. */
@@ -35,14 +43,19 @@ export function withDeadlines<T extends Chain>(chain: T, withinMs = ACCEPT_WITHI
       "this chain has its own `prepareTransactionRequest`: add `acceptBefore` there",
     );
   }
-  const prepareTransactionRequest: Chain["prepareTransactionRequest"] = async (request) => {
-    const own = request.accessList ?? [];
-    const { entries, gas } = missingEntries(own, request.type === "legacy", withinMs);
-    const added = { accessList: [...own, ...entries], gas: request.gas && request.gas + gas };
-    return { ...request, ...added } as typeof request;
-  };
+  const prepareTransactionRequest: Chain["prepareTransactionRequest"] = async (request) =>
+    withEntries(request, withinMs);
   // Kestrel replaces nothing, so viem could only mistake another payment's receipt for this one's.
   return { ...chain, prepareTransactionRequest, supportsTransactionReplacementDetection: false };
+}
+
+function withEntries<T extends { accessList?: AccessList; gas?: bigint; type?: string }>(
+  request: T,
+  withinMs: number,
+): T {
+  const own = request.accessList ?? [];
+  const { entries, gas } = missingEntries(own, request.type === "legacy", withinMs);
+  return { ...request, accessList: [...own, ...entries], gas: request.gas && request.gas + gas };
 }
 
 /**
