@@ -91,8 +91,9 @@ function isPollEarly(take: Take, now: number) {
   take.polledAt = now;
   // One that does not even keep the interval always counts.
   if (last === undefined || now - last < POLL_MS - 20) return false;
-  // So does that of a wallet which has made no other call since, and awaited none.
-  if (take.times.at(-1)! <= last && take.relays.every(([, end]) => end <= last)) return false;
+  // So does that of a wallet which has made no call that counts since before its last poll, and
+  // awaited none. The calls that follow from a new head may arrive after the next poll.
+  if (take.times.at(-1)! < last && take.relays.every(([, end]) => end <= last)) return false;
   return covered([...stalls, ...take.relays], [last, now]) > POLL_MS / 2;
 }
 
@@ -320,7 +321,7 @@ async function startProxy(
     const entry = [call.method, ...shown].join(" ");
     // A wallet that has waited out a slow node or proxy calls again, and this takes that call's place.
     const before = take.relayedAt.get(entry);
-    if (before !== undefined && seenAt - sentAt(before, LEAST_TIMEOUT_MS) >= LEAST_TIMEOUT_MS) {
+    if (before !== undefined && seenAt - sentAt(before, 2 * LEAST_TIMEOUT_MS) >= LEAST_TIMEOUT_MS) {
       take.calls.splice(take.calls.lastIndexOf(entry), 1);
     }
     const turn = take.calls.filter((it) => it.split(" ")[0] === call.method).length;
