@@ -324,6 +324,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | [simulation](simulation.md) | One seeded simulation drives the real state machines. | Its wallets and checks: [simulating-the-hold-list](simulating-the-hold-list.md) |
 | [sites-in-the-bench](sites-in-the-bench.md) | The bench plays sites and their faults, and measures what a lost one costs. |  |
 | [tests-of-the-known-issues](tests-of-the-known-issues.md) | Run the scripts of the known bugs again, and give each bug that stays open a test that is expected to fail, and that can never fail CI. |  |
+| [tests-on-a-host-that-stalls](tests-on-a-host-that-stalls.md) | Tests failed by chance because they judged one look just after a stall, so the harness now repeats what a client would, and excuses a first look only after a stall that it has measured. |  |
 | [the-queues-behind-the-turnstile](the-queues-behind-the-turnstile.md) | The 8 s were in the generator and in Tokio's queues. A full chain or rpc node now turns new payments away, and the end of a stall does not. |  |
 | [turning-a-wallet-away](turning-a-wallet-away.md) | A refused fill gets the prices alone, the line is kept short, and a busy node slows its waiting wallets' polls. |  |
 | [two-real-builds](two-real-builds.md) | CI upgrades to a second build that a script makes from this source, and compares the formats with a record of the last release. Every message travels as a struct. |  |
