@@ -3,8 +3,9 @@
 //! The gate takes whatever comes while it has room. If a client repeats a large backlog, that is a random
 //! part of it, and nearly all of that stands behind a missing nonce. The senders are not known before
 //! their signatures are checked, but wallets send in the order of their nonces. So such a client gets a
-//! line: only the sends that were first shed before its *bar* go on to the gate, and the bar moves while
-//! the gate takes those. A line orders one client's own sends, and gains it nothing over others.
+//! line: the sends that were first shed before its *bar* go on to the gate, and the bar moves while the
+//! gate takes those. A send may count on the earlier ones of its batch, so it takes them along.
+//! A line orders one client's own sends, and gains it nothing over others.
 //! `journal/resends-in-line.md` has the figures.
 
 use std::{
@@ -51,8 +52,8 @@ struct Line {
 
 /// What a line makes of a request.
 pub struct Called {
-    /// For each send, whether it goes on to the gate.
-    pub sends: Vec<bool>,
+    /// How many of its first sends go on to the gate.
+    pub count: usize,
     /// Whether one of those is a resend. The nonces before it are then on their way too.
     pub has_resend: bool,
 }
@@ -75,12 +76,12 @@ impl Resends {
         let bar = state.lines.get(&client).map_or(now_s, |line| line.bar_at(now_s));
         let firsts = Vec::from_iter(keys.iter().map(|key| state.first_shed.get(key)));
         Called {
-            sends: firsts.iter().map(|first| first.unwrap_or(now_s) <= bar).collect(),
+            count: firsts.iter().rposition(|it| it.unwrap_or(now_s) <= bar).map_or(0, |at| at + 1),
             has_resend: firsts.iter().flatten().any(|first| *first <= bar),
         }
     }
 
-    /// Takes every send of a request of which any was shed, so that the same batch is later called whole.
+    /// Takes every send of a request of which any was shed.
     /// `was_called` if one that was shed had passed the line.
     pub fn note_shed(&self, client: Client, hashes: &[B256], was_called: bool) {
         let (keys, now) = (self.keys_of(client, hashes), Instant::now());
@@ -133,38 +134,37 @@ mod tests {
 
     const STEP: Duration = Duration::from_millis(50);
     const STEPS_PER_S: usize = 20;
-    const NEW_PER_STEP: usize = 125;
+    const NEW_PER_STEP: usize = 5;
+    const SENDS_IN_REQUEST: usize = 25;
 
     fn hash(number: usize) -> B256 {
         keccak256(number.to_be_bytes())
     }
 
-    /// A client sends 2,500 a second, and repeats each send a second after it was shed, in no order. The
+    /// A client sends 2,500 a second, and repeats each request a second after it was shed, in no order. The
     /// gate takes none for `outage_s`, and then twice that rate. Returns the step in which each was taken.
     async fn play(outage_s: usize, run_s: usize) -> Vec<Option<usize>> {
         let (resends, client) = (Resends::default(), Client::Unknown);
         let (mut due, mut taken) = (vec![Vec::new(); STEPS_PER_S], Vec::new());
+        let request = |number| {
+            (Vec::from_iter((number * SENDS_IN_REQUEST..).take(SENDS_IN_REQUEST).map(hash)), number)
+        };
         for step in 0..run_s * STEPS_PER_S {
-            let batch: &mut Vec<(B256, usize)> = &mut due[step % STEPS_PER_S];
-            batch.extend((taken.len()..).take(NEW_PER_STEP).map(|it| (hash(it), it)));
+            let requests: &mut Vec<(Vec<B256>, usize)> = &mut due[step % STEPS_PER_S];
+            requests.extend((taken.len()..).take(NEW_PER_STEP).map(request));
             taken.extend([None; NEW_PER_STEP]);
-            batch.sort_unstable();
-            let hashes = Vec::from_iter(batch.iter().map(|(hash, _)| *hash));
-            let has_line = resends.has_line(client);
-            let mut called = resends.call(client, &hashes).sends.into_iter();
+            requests.sort_unstable();
             let mut room = if step < outage_s * STEPS_PER_S { 0 } else { 2 * NEW_PER_STEP };
-            let mut is_full = false;
-            batch.retain(|(_, number)| {
-                let is_called = called.next() == Some(true) || !has_line;
-                is_full |= is_called && room == 0;
+            requests.retain(|(hashes, number)| {
+                let has_line = resends.has_line(client);
+                let is_called = !has_line || resends.call(client, hashes).count > 0;
                 if is_called && room > 0 {
                     (room, taken[*number]) = (room - 1, Some(step));
+                } else {
+                    resends.note_shed(client, hashes, has_line && is_called);
                 }
                 taken[*number].is_none()
             });
-            if !batch.is_empty() {
-                resends.note_shed(client, &hashes, has_line && is_full);
-            }
             sleep(STEP).await;
         }
         taken
@@ -195,7 +195,7 @@ mod tests {
         sleep(STEP).await;
         resends.note_shed(own, &hashes, false);
         assert!(resends.has_line(own) && !resends.has_line(other));
-        assert_eq!(resends.call(own, &[hash(10_000), hash(0)]).sends, [false, true]);
+        assert_eq!(resends.call(own, &[10_000, 0, 10_001].map(hash)).count, 2);
         sleep(Duration::from_secs(5)).await;
         assert!(!resends.has_line(own));
     }

@@ -16,7 +16,7 @@ use super::{Admission, is_crowded, units_of};
 
 const IN_LINE: &str = "this client's older sends must come first";
 /// Shedding a large backlog once a second can take most of a core. So a request with over a group of sends
-/// that must wait is answered only after this, which is before clients give up on it.
+/// that are shed is answered only after this, which is before clients give up on it.
 const SLOW_ANSWER: Duration = Duration::from_millis(1_500);
 
 /// What is known of the nonces that are missing before a request's sends.
@@ -42,7 +42,7 @@ impl Admission {
         }
         let gaps = if has_line { Gaps::Lasting } else { Gaps::Unknown };
         let answers = self.send_in_groups(request, raws, arrived, gaps).await;
-        if has_shed(&answers) {
+        if count_shed(&answers) > 0 {
             self.resends.note_shed(request.client, &keccak_each(raws), false);
         }
         answers
@@ -55,28 +55,23 @@ impl Admission {
         arrived: Instant,
     ) -> Vec<Result<TxHash>> {
         let hashes = keccak_each(raws);
-        let Called { sends, has_resend } = self.resends.call(request.client, &hashes);
-        let called = raws.iter().zip(&sends).filter(|(_, is_called)| **is_called);
-        let called = Vec::from_iter(called.map(|(raw, _)| raw.clone()));
+        let Called { count, has_resend } = self.resends.call(request.client, &hashes);
         let gaps = if has_resend { Gaps::Closing } else { Gaps::Lasting };
-        let answers = self.send_in_groups(request, &called, arrived, gaps).await;
-        let (is_full, waiting) = (has_shed(&answers), raws.len() - called.len());
-        if is_full || waiting > 0 {
-            request.note_shed(units_of(raws));
+        let mut answers = self.send_in_groups(request, &raws[..count], arrived, gaps).await;
+        let is_full = count_shed(&answers) > 0;
+        let waits = |hash: &TxHash| Err(Error::Overloaded(*hash, Shed::NoRoom(IN_LINE.into())));
+        answers.extend(hashes[count..].iter().map(waits));
+        if let shed @ 1.. = count_shed(&answers) {
             self.resends.note_shed(request.client, &hashes, is_full);
+            if shed > GROUP {
+                sleep_until((arrived + SLOW_ANSWER).into()).await;
+            }
+            request.note_shed(units_of(raws));
         }
-        if waiting > GROUP {
-            sleep_until((arrived + SLOW_ANSWER).into()).await;
-        }
-        let mut answers = answers.into_iter();
-        let answer = |(hash, is_called): (TxHash, bool)| {
-            let waits = || Err(Error::Overloaded(hash, Shed::NoRoom(IN_LINE.into())));
-            is_called.then(|| answers.next()).flatten().unwrap_or_else(waits)
-        };
-        hashes.into_iter().zip(sends).map(answer).collect()
+        answers
     }
 }
 
-fn has_shed(answers: &[Result<TxHash>]) -> bool {
-    answers.iter().any(|answer| matches!(answer, Err(Error::Overloaded(..))))
+fn count_shed(answers: &[Result<TxHash>]) -> usize {
+    answers.iter().filter(|answer| matches!(answer, Err(Error::Overloaded(..)))).count()
 }

@@ -118,34 +118,34 @@ async fn a_small_batch_out_of_order_is_taken_beside_a_flood_of_large_ones_from_i
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_large_backlog_of_resends_goes_before_new_sends_and_is_taken_in_any_order() {
+async fn a_large_backlog_of_resends_is_taken_in_any_order_and_passes_no_send_of_its_batch() {
     let (world, rpc) = World::start().await;
     fall_behind(&world, &rpc, &alice().pay(0, PAYEE, 1)).await;
     let wallet = alice();
-    let backlog = Vec::from_iter((1..=2_000).rev().map(|nonce| wallet.pay(nonce, PAYEE, 1)));
+    let backlog = Vec::from_iter((1..=6_000).rev().map(|nonce| wallet.pay(nonce, PAYEE, 1)));
     let says = |answer: &Result<Value, Value>, words| {
         answer.as_ref().is_err_and(|error| error.to_string().contains(words))
     };
-    let mut rounds_in_line = 0;
     for amount in 1.. {
-        assert!(amount < 1_000, "new sends never wait for the backlog");
+        assert!(amount < 20, "new sends never wait for the backlog");
         let new = bob().pay(0, PAYEE, amount);
-        let answers = send_batch(&rpc, &Vec::from_iter([&new].into_iter().chain(&backlog))).await;
-        rounds_in_line += usize::from(says(&answers[0], "older sends must come first"));
-        if rounds_in_line == 10 {
+        let answers = send_batch(&rpc, &Vec::from_iter(backlog.iter().chain([&new]))).await;
+        if says(&answers[backlog.len()], "older sends must come first") {
             break;
         }
     }
 
     world.stores().feed_stops_at = None;
+    let first = bob().pay(0, PAYEE, 0);
+    let batch = Vec::from_iter([&first].into_iter().chain(&backlog));
     until(async || {
-        let answers = send_batch(&rpc, &Vec::from_iter(&backlog)).await;
+        let answers = send_batch(&rpc, &batch).await;
         assert!(!answers.iter().any(|it| says(it, "earlier nonces must come first")));
-        backlog.iter().all(|tx| world.stores().has(tx.hash))
+        let are_missing = Vec::from_iter(batch.iter().map(|tx| !world.stores().has(tx.hash)));
+        assert!(are_missing.is_sorted(), "a send has passed an earlier one of its batch");
+        !are_missing[backlog.len()]
     })
     .await;
-    let new = bob().pay(0, PAYEE, 0);
-    assert_eq!(rpc.resend(&new).await, Ok(json!(new.hash)));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
