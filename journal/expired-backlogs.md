@@ -42,3 +42,20 @@ With the rule above alone, such a chain would pay, miss and shed by turns. So th
 - A stall is left out, since shedding would not end it, and a short one expires nothing.
 - It takes 4,096 waiting transactions, so that mere distance closes no gate.
 - A builder that is too slow at under 4,000 a second is still noticed only once a backlog has expired.
+
+## On real processes
+
+These are single runs of release builds, on four cores of a shared and very busy machine.
+
+| The chain | The stall | Before | After |
+| --- | --- | --- | --- |
+| 3,000 a second, at 70% of its verifier | The provers, for 20 s | Nothing paid in 150 s | All paid from 30 s after it |
+| 4,000 a second, with a builder as busy as at 100,000 | The builder, for 15 s | Nothing paid in 60 s | All paid from about 42 s after it |
+| 5,000 a second, which is too much for its verifier | None | Fell to 0 within a minute, in its finder's runs | 4,479 a second paid, and none expired |
+| Two a second, with nodes 600 ms apart | The builders, for 15 s | 0 of 119 paid | 120 of 120 |
+| Four a second, with 15 s proofs and 40 s to settle | The provers, until 12 s before the second miss | 41 of 152 later payments expired, and the first was made after 31 s | 0 of 35, and after 46 s |
+
+**The busy builder's 42 s are longer than we expected.** When the first block of the backlog had committed, the next transaction was behind the cut-off but not yet behind the mark. So the gate opened for some seconds, and those sends expired too.
+Closing it whenever a block in flight refuses a transaction for its age would end that. But every freeze that expires one payment would then shed everybody's for a proof.
+
+**The last row shows the cost.** The provers spend one proof on blocks that then miss, and one on the backlog. So sends were shed for two proofs, and payments resumed after three.

@@ -19,12 +19,25 @@ Only the last was built. The others were argued.
 
 ## How it works
 
-The node notes when it first shed each hash. A client whose shed requests carry 1,000 resends a second gets a *bar*, and only sends that were first shed before it reach the gate.
+The node notes when it first shed each hash. A client whose shed requests carry 1,000 resends a second gets a *bar*, and a batch goes to the gate only as far as its last send that was first shed before that.
 The bar stands still for 250 ms after the gate has shed such a send. It then moves at twice the speed of time, and that doubles each second.
 
 The sends before the bar still come in any order, so they are taken even behind a missing nonce, which is on its way too. The chain's queue sorts them within seconds.
 
 A first design counted the waiting sends by age, to call exactly as many as fit. But the node never hears of a send that another node took, or that its wallet gave up, so the counts would have been wrong. The gate's own answer needs no counts.
+
+**The first version broke a promise.** It took the due sends out of a batch, wherever they stood, and we narrowed the API's words to fit. But a send may count on any earlier one of its batch, and that order can decide who is paid. A second reader sent it back.
+A model of the generator, with a gate for 8,000 a second, then compared the ways to keep the order. A send counts as refused if an earlier one of its sender's came over 30 s after it.
+
+| A batch goes to the gate | Drained after 40 s away | After 90 s away | Refused then |
+| --- | --- | --- | --- |
+| Only its due sends, which breaks the order | 22 s | 48 s | 0% |
+| Whole, with no bar | 19 s | 42 s | 26% |
+| As far as its first send that is not due | 24 s | 58 s | 36% |
+| As far as most of it is due | 25 s | 57 s | 19% |
+| **As far as its last due send** | 25 s | 59 s | 16% |
+
+None refused any after the shorter outage. The generator mixes sends of all ages in a batch, so new ones are taken along ahead of their time.
 
 ## Figures
 
@@ -38,13 +51,13 @@ A first design counted the waiting sends by age, to call exactly as many as fit.
 | 90 s | The line alone | 228,000 | 3,388; 4,690; 8,334 | In about 60 s |
 | | With slow answers | 227,000 | 9,247; 4,671; 2,511 | Within 40 s |
 
-Shedding a send takes about 4 µs, so 230,000 resends a second take most of a core, whatever their order. That is why a request with many sends that must wait is answered after 1.5 s. It more than halves the resends of a client with a fixed pause.
+Shedding a send takes about 4 µs, so 230,000 resends a second take most of a core, whatever their order. That is why a request with many shed sends is answered after 1.5 s. It more than halves the resends of a client with a fixed pause.
 
 About a tenth of each backlog was refused while it drained. We did not read the reasons. The load has bad legs, and each takes its sender's queued transactions with it, of which a busy sender then has thousands.
 
 ## What is left
 
-- A resend can pass a newer send that stands before it in its batch. A batch that is sent again as it was keeps its order, since all of its sends get one time.
+- A client that puts new sends ahead of old ones in its batches has some refused, if its backlog takes over 30 s to drain. Remembering which checked sends are behind a missing nonce might end that, since those hold nothing back.
 - A client that never lengthens its pause can still fill a node with resends alone. By arithmetic that takes a backlog of about 500,000 for each core.
 - A node that did not see the first sends, as after its own restart, knows only the order of the first resends.
 - A client with under 1,000 resends a second has no line.

@@ -19,6 +19,6 @@ No test saw it, since the fault tests ran with nearly idle nodes, and executing 
 
 **The fix** is [to take no send behind an expired backlog](../expired-backlogs.md), and to delete that backlog's own block. `kestrel status` fails while there is one, and says so.
 
-**Cost.** After a stall that is longer than the limit, new sends get `overloaded` until a block has refused the backlog. Payments resume after two proofs, and not one.
+**Cost.** After a stall that is longer than the limit, new sends get `overloaded` until a block has refused the backlog. Payments resume after two or three proofs, and not one or two.
 
 **Tests.** The simulation's `scenarios::catching_up`, in which executing takes time, and `no_new_send_is_taken_until_a_block_has_refused_what_has_expired`.

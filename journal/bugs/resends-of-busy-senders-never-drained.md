@@ -10,6 +10,6 @@
 
 **The fix.** A client that repeats a large backlog has it [taken oldest first](../resends-in-line.md). With the same wallets, the backlog is gone in about 20 s.
 
-**Cost.** In such a client's batch, a resend can pass a newer send that stands before it. A node that sheds remembers up to a million hashes.
+**Cost.** Such a client's requests can take 1.5 s, and after a long outage some of its sends can be refused for a missing nonce. A node that sheds remembers up to a million hashes.
 
-**Tests.** `a_large_backlog_of_resends_goes_before_new_sends_and_is_taken_in_any_order`, and `a_backlog_drains_at_nearly_the_gates_rate_and_no_send_waits_long_for_an_older_one`.
+**Tests.** `a_large_backlog_of_resends_is_taken_in_any_order_and_passes_no_send_of_its_batch`, and `a_backlog_drains_at_nearly_the_gates_rate_and_no_send_waits_long_for_an_older_one`.
