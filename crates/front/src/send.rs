@@ -26,7 +26,7 @@ use std::{
 
 use alloy_primitives::Bytes;
 use futures::{StreamExt, stream};
-use kestrel_admission::{FAR_SMALLER, Gate, Request, Resends};
+use kestrel_admission::{FAR_SMALLER, Gate, Request, Resends, Visit};
 use kestrel_crypto::keccak_each;
 use kestrel_node::{Health, Node, data_dir::DataIdentity};
 use kestrel_protocol::{Role, TxHash};
@@ -148,21 +148,16 @@ impl Admission {
         };
         let deadline = arrived + SEND_TIME;
         let batch = &Batch { admission: self, request, is_crowded, sheds_early, deadline };
-        let tickets = stream::unfold(&units[..], |rest| async move {
-            self.backend.room().ok().filter(|_| !rest.is_empty())?;
-            let tickets = visit.enter(rest, || self.backend.room().unwrap_or(0)).await;
-            let rest = &rest[tickets.len()..];
-            (!tickets.is_empty()).then(|| (stream::iter(tickets), rest))
-        });
-        let groups = stream::iter(raws.chunks(GROUP)).zip(tickets.flatten()).boxed();
-        // The groups ask for their turns one at a time, which keeps them in order.
-        let in_turn = stream::unfold(groups, |mut groups| async move {
-            let (raws, ticket) = groups.next().await?;
-            let turn =
-                self.checker.wait_for_turn(request, units_of(raws), arrived + CHECK_QUEUE_TIME);
-            Some((batch.admit(raws, ticket, turn.await?), groups))
-        });
-        let mut answers = batch.decide(in_turn.buffered(QUEUED_GROUPS).boxed()).await;
+        let mut answers = self.send_what_fits(batch, visit, (raws, &units), arrived).await;
+        // A batch that is sent again whole begins with repeats. If they used its room, it would never go on.
+        let mut from = 0;
+        while (from + 1..raws.len()).contains(&answers.len())
+            && answers[from..].iter().all(is_repeat)
+        {
+            from = answers.len();
+            let rest = (&raws[from..], &units[from / GROUP..]);
+            answers.extend(Box::pin(self.send_what_fits(batch, visit, rest, arrived)).await);
+        }
         if let shed @ [_, ..] = &raws[answers.len()..] {
             self.backend.note_shed(visit.note_shed());
             let why = Shed::NoRoom(self.backend.room().err().unwrap_or(CROWDED.into()));
@@ -172,6 +167,38 @@ impl Admission {
         }
         answers
     }
+
+    /// Answers as many whole groups as the gate lets in. `units` has each group's.
+    async fn send_what_fits<'a>(
+        &'a self,
+        batch: &'a Batch<'a>,
+        visit: &'a Visit<'a>,
+        (raws, units): (&'a [Bytes], &'a [usize]),
+        arrived: Instant,
+    ) -> Vec<Result<TxHash>> {
+        let tickets = stream::unfold(units, |rest| async move {
+            self.backend.room().ok().filter(|_| !rest.is_empty())?;
+            let tickets = visit.enter(rest, || self.backend.room().unwrap_or(0)).await;
+            let rest = &rest[tickets.len()..];
+            (!tickets.is_empty()).then(|| (stream::iter(tickets), rest))
+        });
+        let groups = stream::iter(raws.chunks(GROUP)).zip(tickets.flatten()).boxed();
+        // The groups ask for their turns one at a time, which keeps them in order.
+        let in_turn = stream::unfold(groups, |mut groups| async move {
+            let (raws, ticket) = groups.next().await?;
+            let until = arrived + CHECK_QUEUE_TIME;
+            let turn = self.checker.wait_for_turn(batch.request, units_of(raws), until);
+            Some((batch.admit(raws, ticket, turn.await?), groups))
+        });
+        batch.decide(in_turn.buffered(QUEUED_GROUPS).boxed()).await
+    }
+}
+
+fn is_repeat(answer: &Result<TxHash>) -> bool {
+    matches!(
+        answer,
+        Err(Error::Repeat(_) | Error::AlreadyRefused(_) | Error::AlreadyRefusing { .. })
+    )
 }
 
 /// Whether its caller has lately had sends shed. A batch that is far smaller than the flood's is likely

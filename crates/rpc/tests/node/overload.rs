@@ -129,8 +129,11 @@ async fn a_large_backlog_of_resends_is_taken_in_any_order_and_passes_no_send_of_
     for amount in 1.. {
         assert!(amount < 20, "new sends never wait for the backlog");
         let new = bob().pay(0, PAYEE, amount);
-        let answers = send_batch(&rpc, &Vec::from_iter(backlog.iter().chain([&new]))).await;
-        if says(&answers[backlog.len()], "older sends must come first") {
+        send_batch(&rpc, &Vec::from_iter(&backlog)).await;
+        // A small request is answered at once, so the next comes while the line stands still.
+        send_batch(&rpc, &[&backlog[0]]).await;
+        let answers = send_batch(&rpc, &[&backlog[0], &new]).await;
+        if says(&answers[1], "older sends must come first") {
             break;
         }
     }
