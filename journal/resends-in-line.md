@@ -19,7 +19,7 @@ Only the last was built. The others were argued.
 
 ## How it works
 
-The node notes when it first shed each hash. A client whose shed requests carry 1,000 resends a second gets a *bar*, and a batch goes to the gate only as far as its last send that was first shed before that.
+The node notes when it first shed each hash. A client that has 1,000 resends a second shed again gets a *bar*, and a batch goes to the gate only as far as its last send that was first shed before that.
 The bar stands still for 250 ms after the gate has shed such a send. It then moves at twice the speed of time, and that doubles each second.
 
 The sends before the bar still come in any order, so they are taken even behind a missing nonce, which is on its way too. The chain's queue sorts them within seconds.
@@ -38,6 +38,8 @@ A model of the generator, with a gate for 8,000 a second, then compared the ways
 | **As far as its last due send** | 25 s | 59 s | 16% |
 
 None refused any after the shorter outage. The generator mixes sends of all ages in a batch, so new ones are taken along ahead of their time.
+
+**A line once kept itself going.** For a while it counted every resend in a request of which any send was shed. After the backlog had drained, each new send was then shed once and taken at its resend, for good. Only a resend that is itself shed counts now.
 
 ## Figures
 

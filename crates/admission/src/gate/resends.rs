@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use super::Rate;
 use crate::{Client, Recent};
 
-/// A client has a line while its requests that are shed have this many resends a second.
+/// A client has a line while this many of its resends are shed again each second.
 const LINE_FROM_PER_S: f64 = 1_000.0;
 /// The bar stands still for this long after a send before it was shed.
 const PAUSE: Duration = Duration::from_millis(250);
@@ -81,8 +81,7 @@ impl Resends {
         }
     }
 
-    /// Takes every send of a request of which any was shed.
-    /// `was_called` if one that was shed had passed the line.
+    /// Takes the sends of a request that were shed. `was_called` if one of them had passed the line.
     pub fn note_shed(&self, client: Client, hashes: &[B256], was_called: bool) {
         let (keys, now) = (self.keys_of(client, hashes), Instant::now());
         let (State { first_shed, lines }, now_s) =

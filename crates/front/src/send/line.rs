@@ -42,8 +42,8 @@ impl Admission {
         }
         let gaps = if has_line { Gaps::Lasting } else { Gaps::Unknown };
         let answers = self.send_in_groups(request, raws, arrived, gaps).await;
-        if count_shed(&answers) > 0 {
-            self.resends.note_shed(request.client, &keccak_each(raws), false);
+        if let shed @ [_, ..] = &shed_among(&answers)[..] {
+            self.resends.note_shed(request.client, shed, false);
         }
         answers
     }
@@ -58,12 +58,12 @@ impl Admission {
         let Called { count, has_resend } = self.resends.call(request.client, &hashes);
         let gaps = if has_resend { Gaps::Closing } else { Gaps::Lasting };
         let mut answers = self.send_in_groups(request, &raws[..count], arrived, gaps).await;
-        let is_full = count_shed(&answers) > 0;
+        let is_full = !shed_among(&answers).is_empty();
         let waits = |hash: &TxHash| Err(Error::Overloaded(*hash, Shed::NoRoom(IN_LINE.into())));
         answers.extend(hashes[count..].iter().map(waits));
-        if let shed @ 1.. = count_shed(&answers) {
-            self.resends.note_shed(request.client, &hashes, is_full);
-            if shed > GROUP {
+        if let shed @ [_, ..] = &shed_among(&answers)[..] {
+            self.resends.note_shed(request.client, shed, is_full);
+            if shed.len() > GROUP {
                 sleep_until((arrived + SLOW_ANSWER).into()).await;
             }
             request.note_shed(units_of(raws));
@@ -72,6 +72,10 @@ impl Admission {
     }
 }
 
-fn count_shed(answers: &[Result<TxHash>]) -> usize {
-    answers.iter().filter(|answer| matches!(answer, Err(Error::Overloaded(..)))).count()
+fn shed_among(answers: &[Result<TxHash>]) -> Vec<TxHash> {
+    let shed = |answer: &Result<TxHash>| match answer {
+        Err(Error::Overloaded(hash, _)) => Some(*hash),
+        _ => None,
+    };
+    answers.iter().filter_map(shed).collect()
 }
