@@ -81,7 +81,7 @@ impl Resends {
         }
     }
 
-    /// Takes the sends of a request that were shed. `was_called` if one of them had passed the line.
+    /// Takes the sends of a request that were shed. `was_called` if one had passed the line, and found no room.
     pub fn note_shed(&self, client: Client, hashes: &[B256], was_called: bool) {
         let (keys, now) = (self.keys_of(client, hashes), Instant::now());
         let (State { first_shed, lines }, now_s) =

@@ -16,7 +16,7 @@ use super::{Admission, is_crowded, units_of};
 
 const IN_LINE: &str = "this client's older sends must come first";
 /// Shedding a large backlog once a second can take most of a core. So a request with over a group of sends
-/// that are shed is answered only after this, which is before clients give up on it.
+/// that find no room is answered only after this, which is before clients give up on it.
 const SLOW_ANSWER: Duration = Duration::from_millis(1_500);
 
 /// What is known of the nonces that are missing before a request's sends.
@@ -36,12 +36,10 @@ impl Admission {
         raws: &[Bytes],
         arrived: Instant,
     ) -> Vec<Result<TxHash>> {
-        let has_line = self.resends.has_line(request.client);
-        if has_line && is_crowded(request, raws) {
+        if self.resends.has_line(request.client) {
             return Box::pin(self.send_oldest(request, raws, arrived)).await;
         }
-        let gaps = if has_line { Gaps::Lasting } else { Gaps::Unknown };
-        let answers = self.send_in_groups(request, raws, arrived, gaps).await;
+        let answers = self.send_in_groups(request, raws, arrived, Gaps::Unknown).await;
         if let shed @ [_, ..] = &shed_among(&answers)[..] {
             self.resends.note_shed(request.client, shed, false);
         }
@@ -56,20 +54,35 @@ impl Admission {
     ) -> Vec<Result<TxHash>> {
         let hashes = keccak_each(raws);
         let Called { count, has_resend } = self.resends.call(request.client, &hashes);
-        let gaps = if has_resend { Gaps::Closing } else { Gaps::Lasting };
+        let gaps = match (has_resend, count < raws.len()) {
+            (true, _) => Gaps::Closing,
+            (false, true) => Gaps::Lasting,
+            (false, false) => Gaps::Unknown,
+        };
+        // Another user at the client's address does not wait in its line.
+        let count = if is_crowded(request, raws) { count } else { raws.len() };
         let mut answers = self.send_in_groups(request, &raws[..count], arrived, gaps).await;
-        let is_full = !shed_among(&answers).is_empty();
+        let is_full = count_roomless(&answers) > 0;
         let waits = |hash: &TxHash| Err(Error::Overloaded(*hash, Shed::NoRoom(IN_LINE.into())));
         answers.extend(hashes[count..].iter().map(waits));
         if let shed @ [_, ..] = &shed_among(&answers)[..] {
             self.resends.note_shed(request.client, shed, is_full);
-            if shed.len() > GROUP {
-                sleep_until((arrived + SLOW_ANSWER).into()).await;
-            }
+        }
+        let roomless = count_roomless(&answers);
+        if roomless > GROUP {
+            sleep_until((arrived + SLOW_ANSWER).into()).await;
+        }
+        if roomless > 0 {
             request.note_shed(units_of(raws));
         }
         answers
     }
+}
+
+/// Other sends are shed only because their caller is crowded. If those stopped its line, or kept it
+/// crowded, one that has to be rejected would do so for good.
+fn count_roomless(answers: &[Result<TxHash>]) -> usize {
+    answers.iter().filter(|it| matches!(it, Err(Error::Overloaded(_, Shed::NoRoom(_))))).count()
 }
 
 fn shed_among(answers: &[Result<TxHash>]) -> Vec<TxHash> {

@@ -152,6 +152,25 @@ async fn a_large_backlog_of_resends_is_taken_in_any_order_and_passes_no_send_of_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_resend_that_has_to_be_rejected_does_not_stop_its_clients_line() {
+    let (world, rpc) = World::start().await;
+    fall_behind(&world, &rpc, &alice().pay(0, PAYEE, 1)).await;
+    let (wallet, unfunded) = (alice(), testing::Wallet::new(99).pay(0, PAYEE, 1));
+    let backlog = Vec::from_iter((1..=3_000).map(|nonce| wallet.pay(nonce, PAYEE, 1)));
+    let batch = Vec::from_iter([&unfunded].into_iter().chain(&backlog));
+    for _ in 0..3 {
+        assert!(is_shed(&send_batch(&rpc, &batch).await[0], &unfunded));
+    }
+    world.stores().feed_stops_at = None;
+    until(async || {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        send_batch(&rpc, &batch).await;
+        world.stores().has(backlog[backlog.len() - 1].hash)
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn sends_that_wait_for_the_log_are_bounded_and_the_rest_of_a_batch_is_shed() {
     let (world, rpc) = World::start().await;
     // The log answers nothing, so each send keeps its room.
