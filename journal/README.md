@@ -783,10 +783,12 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 
 - [A bare address in `trusted_proxies` was called an invalid address](bugs/a-bare-address-as-a-proxy.md)
 - [A batch of sends ran out of order](bugs/a-batch-ran-out-of-order.md)
+- [A batch that was resent whole never went on](bugs/a-batch-that-was-resent-whole-never-went-on.md)
 - [A crowd made admission quadratic](bugs/a-crowd-made-admission-quadratic.md)
 - [A log leader that could not reach Harrowgate kept the old backlog limit](bugs/a-cut-off-leader-kept-the-old-backlog.md)
 - [A flood of simulations at a front ended others' subscriptions](bugs/a-flood-at-a-front-ended-subscriptions.md)
 - [An error that quoted a long string took fifty times its size](bugs/a-quoted-string-filled-memory.md)
+- [A rejected resend stopped its client's line](bugs/a-rejected-resend-stopped-its-clients-line.md)
 - [A replica's memory grew at a steady load](bugs/a-replicas-memory-grew.md)
 - [Access lists and estimates filled an rpc node's memory](bugs/access-lists-filled-memory.md)
 - [An outage after a raised backlog stopped rpc nodes reading the log](bugs/an-outage-after-a-raised-backlog.md)
