@@ -77,6 +77,10 @@ impl Store for Following {
         route.home.archive.store.is_remote() && !is_to_folder
     }
 
+    fn location(&self) -> Option<crate::Location> {
+        Some(self.0.lock().home.location.clone())
+    }
+
     /// The caller checks the bytes, so it does not matter which place they come from.
     async fn get(&self, key: &Path, extent: Extent) -> Result<Option<Bytes>, Error> {
         let extent = &extent;

@@ -99,6 +99,11 @@ impl Archive {
         Ok(Route::find(&Place::unread(start, insisting_opener(folder))?).await?.home.location)
     }
 
+    /// Where its first store was at the last call, if it [follows](Archive::follow) moves.
+    pub fn location(&self) -> Option<Location> {
+        self.store.location()
+    }
+
     /// One of its folders, with bounds of its own.
     pub fn part(&self, folder: &str) -> Self {
         Self {

@@ -1,5 +1,5 @@
 //! The optional second store, which has a copy of each object that no node keeps any more, and of the
-//! newest pieces and snapshots.
+//! newest pieces and snapshots. The rpc nodes also write their records of refusals to it.
 //!
 //! No upload waits for it, and it decides no claim. [`Archive::scrub`] fills it, and mends either store
 //! from the other.
@@ -43,6 +43,11 @@ impl Archive {
     /// The same without its second store.
     pub fn first(&self) -> Self {
         Self { second: None, ..self.clone() }
+    }
+
+    /// Each store by itself, the first one first.
+    pub fn stores(&self) -> impl Iterator<Item = Self> + use<> {
+        [self.first()].into_iter().chain(self.second().cloned())
     }
 
     /// The same, with listings that have the objects of both stores, and fail if either does. Whoever

@@ -61,6 +61,11 @@ pub(crate) trait Store: Send + Sync {
         true
     }
 
+    /// Where it was at the last call, if it follows moves.
+    fn location(&self) -> Option<crate::Location> {
+        None
+    }
+
     /// `None` means that the object's size does not fit `extent`.
     async fn get(&self, key: &Path, extent: Extent) -> Result<Option<Bytes>, Error>;
 

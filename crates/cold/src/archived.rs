@@ -47,10 +47,6 @@ async fn listed(store: &Archive, id: u64) -> Result<HashSet<(String, u64)>, Erro
     Ok(listed.filter_map(|(name, size)| Some((format!("{folder}/{name}"), size?))).collect())
 }
 
-fn stores(archive: &Archive) -> impl Iterator<Item = Archive> + use<> {
-    [archive.first()].into_iter().chain(archive.second().cloned())
-}
-
 /// Says where one of these runs has lost more than its parity can rebuild. It reads only outlines and
 /// listings.
 pub async fn find_loss(archive: &Archive, runs: &[Run]) -> Result<Option<String>, Error> {
@@ -61,7 +57,7 @@ pub async fn find_loss(archive: &Archive, runs: &[Run]) -> Result<Option<String>
         };
         let names = |group| Stored::of_group(group).map(|it| it.name_and_size(run.id)).collect();
         let mut losses: Vec<Vec<_>> = Group::all(run, &outline).map(names).collect();
-        for store in stores(archive) {
+        for store in archive.stores() {
             if !losses.is_empty() {
                 let listed = listed(&store, run.id).await?;
                 losses.iter_mut().for_each(|lost| lost.retain(|it| !listed.contains(it)));
@@ -89,7 +85,7 @@ async fn read_outline(archive: &Archive, run: Run) -> Result<Outline, Error> {
 impl RunFile {
     /// Stores all of it in each store.
     pub async fn upload(self: &Arc<Self>, archive: &Archive) -> io::Result<()> {
-        self.store_each(stores(archive).collect(), self.stored().await?).await
+        self.store_each(archive.stores().collect(), self.stored().await?).await
     }
 
     async fn stored(self: &Arc<Self>) -> io::Result<Vec<Stored>> {
@@ -121,7 +117,7 @@ impl RunFile {
 
     /// Stores again each object that a listing lacks, or shows with another size.
     pub async fn mend_listed(self: &Arc<Self>, archive: &Archive) -> io::Result<()> {
-        for store in stores(archive) {
+        for store in archive.stores() {
             let listed = listed(&store, self.run.id).await.map_err(io::Error::other)?;
             let mut lost = self.stored().await?;
             lost.retain(|it| !listed.contains(&it.name_and_size(self.run.id)));
@@ -134,7 +130,7 @@ impl RunFile {
     /// with its first member.
     pub async fn mend_read(self: &Arc<Self>, archive: &Archive, object: Object) -> io::Result<()> {
         let outline = self.fetch_outline().await?;
-        for store in stores(archive) {
+        for store in archive.stores() {
             let group = Group::all(self.run, outline).find(|it| it.members[0] == object);
             for stored in [Stored::Object(object)].into_iter().chain(group.map(Stored::Parity)) {
                 let hash = match stored {

@@ -19,6 +19,8 @@ const BLOCK_LIMIT: Duration = Duration::from_secs(1);
 const OBJECT_LIMIT: Duration = Duration::from_secs(30);
 /// An outline is the largest object, and takes about this much for ten terabytes of rows.
 const MOST_BYTES: u32 = 96 << 20;
+/// The kind of an error of the archive that says nothing about any object.
+pub(crate) const OUTAGE: io::ErrorKind = io::ErrorKind::HostUnreachable;
 
 /// Reads some of a run's file, unchecked. The reply is empty if the replica lacks that.
 #[derive(Clone, Serialize, Deserialize)]
@@ -103,7 +105,7 @@ impl Remote {
         let archive = archive.ok_or(io::Error::other("this replica's config names no archive"))?;
         archive.fetch(name, size, check).await.map_err(|error| match error.is_loss() {
             true => io::Error::new(io::ErrorKind::NotFound, error),
-            false => io::Error::other(error),
+            false => io::Error::new(OUTAGE, error),
         })
     }
 

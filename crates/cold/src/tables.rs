@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     Remote, RunFile, RunFolder, lookups,
     reading::{Cursor, Rows, merged},
-    remote::leaving_runtime,
+    remote::{OUTAGE, leaving_runtime},
 };
 
 /// Hot rows are frozen once they take this much. A snapshot or a copy has about as much of them.
@@ -55,7 +55,7 @@ pub struct ColdTables {
     /// The runs of whose rows no hot copy is left, once this process has seen to that.
     settled: Mutex<Option<Vec<Run>>>,
     /// Why a read waits, or has failed.
-    problem: Mutex<Option<String>>,
+    problem: Mutex<Option<io::Error>>,
 }
 
 pub(crate) fn list_of(runs: &[Arc<RunFile>]) -> Vec<Run> {
@@ -120,7 +120,12 @@ impl ColdTables {
     /// Why a read waits. For tables that belong to no group, it says that one has failed, and so that
     /// nothing which was made of their answers may be kept.
     pub fn problem(&self) -> Option<String> {
-        self.problem.lock().clone()
+        self.problem.lock().as_ref().map(io::Error::to_string)
+    }
+
+    /// Whether that problem is only that the archive was away, so that another try may succeed.
+    pub fn has_met_outage(&self) -> bool {
+        self.problem.lock().as_ref().is_some_and(|it| it.kind() == OUTAGE)
     }
 
     fn name(&self, place: usize) -> Option<&'static str> {
@@ -145,7 +150,7 @@ impl ColdTables {
                     }
                     return found;
                 }
-                Err(error) => *self.problem.lock() = Some(error.to_string()),
+                Err(error) => *self.problem.lock() = Some(error),
             }
             has_waited = true;
             if is_patient {

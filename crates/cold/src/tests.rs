@@ -187,7 +187,7 @@ async fn a_row_that_cannot_be_read_is_never_taken_for_an_absent_one() {
         world.lose_files();
         let lost = world.model.keys().find(|(table, key)| world.get(*table, key).is_none());
         assert!(lost.is_some() && world.cold.problem().unwrap().contains(name), "{name}");
-        assert!(world.catch_up().await.is_err());
+        assert!(!world.cold.has_met_outage() && world.catch_up().await.is_err());
         *world.archive.objects() = whole.clone();
     }
 }
@@ -239,6 +239,15 @@ async fn a_scan_that_stops_at_each_row_that_it_lacks_gets_them_all() {
     world.lose_files();
     let rows = || world.old_rows().map_while(|((table, key), _)| world.cold.get(*table, key));
     assert_eq!(crate::read(|| rows().count()).await.unwrap(), world.old_rows().count());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_archive_that_is_away_is_never_taken_for_one_that_has_lost_a_row() {
+    let mut world = World::with_a_run().await;
+    world.lose_files();
+    world.set_away(true);
+    assert!(world.model.keys().any(|(table, key)| world.get(*table, key).is_none()));
+    assert!(world.cold.has_met_outage());
 }
 
 fn is_parity(name: &str) -> bool {

@@ -56,7 +56,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let shortfall = backup::Shortfall::default();
     review::serve(&node, &replica, keys.clone(), shortfall.clone());
     participants::serve(&node, &replica);
-    undone::spawn(&node, &replica, genesis_config.clone(), reads.as_ref())?;
+    undone::spawn(&node, &replica, genesis_config.clone(), reads.as_ref());
     {
         // On threads of their own, banks' requests are never in a queue with builders' calls.
         let (banks, beat) = Beat::pool("banks", BANK_THREADS, BANK_BEAT, BANK_BEAT_FROM_PER_S)?;

@@ -4,6 +4,7 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `search` | one search: gathers the records, lists their hashes, and says what is missing |
+//! | `stores` | what the archive has |
 //! | `survivors` | what the followers still have |
 //! | `lost_log` | the same for what had expired, after a recovery of the log alone |
 //! | `chain` | which blocks and histories the ledger under review has |
@@ -13,6 +14,7 @@
 mod chain;
 mod lost_log;
 mod search;
+mod stores;
 mod survivors;
 
 use std::{sync::Arc, time::Duration};
@@ -32,7 +34,10 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use self::search::{Search, Sources};
+use self::{
+    search::{Search, Sources},
+    stores::Stores,
+};
 use crate::rules::{GenesisConfig, Ledger};
 
 const POLL: Duration = Duration::from_millis(100);
@@ -64,8 +69,9 @@ pub fn spawn(
     replica: &Replica<Ledger>,
     config: Arc<GenesisConfig>,
     archive: Option<&Archive>,
-) -> anyhow::Result<()> {
-    let sources = Arc::new(Sources::new(node, replica, config, archive)?);
+) {
+    let stores = Stores::new(node, config, archive);
+    let sources = Arc::new(Sources { net: node.net.clone(), replica: replica.clone(), stores });
     lost_log::spawn(node, replica, sources.clone());
     let (wanted, found) = Default::default();
     let searches = Arc::new(Searches { replica: replica.clone(), wanted, found });
@@ -74,7 +80,6 @@ pub fn spawn(
     node.net.spawn(async move {
         while_leading(&searches.replica, || searches.run(&sources)).await;
     });
-    Ok(())
 }
 
 impl Searches {

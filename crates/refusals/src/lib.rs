@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | `recorder` | an rpc node stores an [`Entry`] for each block that it seals, in both places below |
 //! | `journal` | the newest entries, on that node's disk |
-//! | `archived` | every entry, as an object in the archive |
+//! | `archived` | every entry, as an object in each store of the archive |
 //! | `evidence` | during a review, which of those blocks are undone, and which have no entry |
 //!
 //! # Invariants

@@ -1,7 +1,7 @@
-//! Stores each entry in the journal and in the archive, side by side.
+//! Stores each entry in the journal and in each of the archive's stores, side by side.
 //!
-//! A block is sealed a whole proof before it is final, and either place is enough. So nobody waits
-//! for an entry unless the disk and the archive are both slower than a proof.
+//! A block is sealed a whole proof before it is final, and any one place is enough. So nobody waits
+//! for an entry unless the disk and every store are all slower than a proof.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,11 +11,11 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use kestrel_archive::Archive;
 use parking_lot::{Condvar, Mutex};
 use tokio::{
-    sync::{Notify, oneshot},
+    sync::{oneshot, watch},
     time::sleep,
 };
 
@@ -45,41 +45,56 @@ pub struct Recorder {
 struct Shared {
     state: Mutex<State>,
     has_stored: Condvar,
-    has_more_to_upload: Notify,
+    has_more_to_upload: watch::Sender<()>,
 }
 
 #[derive(Default)]
 struct State {
     next: u64,
     journaled_below: u64,
-    /// The entries that the archive may lack. It is `None` if there is no archive.
-    backlog: Option<BTreeMap<u64, Arc<Entry>>>,
-    backlog_bytes: usize,
+    /// One for each of the archive's stores.
+    backlogs: Vec<Backlog>,
     has_stopped: bool,
+}
+
+/// The entries that one store may lack.
+#[derive(Default)]
+struct Backlog {
+    entries: BTreeMap<u64, Arc<Entry>>,
+    bytes: usize,
+}
+
+impl Backlog {
+    fn remove(&mut self, number: u64) {
+        self.bytes -= self.entries.remove(&number).map_or(0, |it| it.bytes());
+    }
+
+    fn oldest(&self) -> Option<u64> {
+        self.entries.keys().next().copied()
+    }
 }
 
 impl State {
     /// In a long outage it gives up the oldest entries, as the journal does.
-    fn add_to_backlog(&mut self, number: u64, entry: Arc<Entry>) {
-        let Some(backlog) = &mut self.backlog else { return };
-        self.backlog_bytes += entry.bytes();
-        backlog.insert(number, entry);
-        while self.backlog_bytes as u64 > journal::MOST_BYTES
-            && let Some(oldest) =
-                backlog.first_entry().filter(|it| *it.key() < self.journaled_below)
-        {
-            self.backlog_bytes -= oldest.remove().bytes();
+    fn add_to_backlogs(&mut self, number: u64, entry: &Arc<Entry>) {
+        for backlog in &mut self.backlogs {
+            backlog.bytes += entry.bytes();
+            backlog.entries.insert(number, entry.clone());
+            while backlog.bytes as u64 > journal::MOST_BYTES
+                && let Some(oldest) = backlog.oldest().filter(|it| *it < self.journaled_below)
+            {
+                backlog.remove(oldest);
+            }
         }
-    }
-
-    fn note_archived(&mut self, number: u64) {
-        let entry = self.backlog.as_mut().and_then(|backlog| backlog.remove(&number));
-        self.backlog_bytes -= entry.map_or(0, |it| it.bytes());
     }
 
     fn is_stored(&self, number: u64) -> bool {
         number < self.journaled_below
-            || self.backlog.as_ref().is_some_and(|backlog| !backlog.contains_key(&number))
+            || self.backlogs.iter().any(|backlog| !backlog.entries.contains_key(&number))
+    }
+
+    fn longest_backlog(&self) -> usize {
+        self.backlogs.iter().map(|it| it.entries.len()).max().unwrap_or(0)
     }
 }
 
@@ -109,9 +124,10 @@ impl Recorder {
         let journal = Journal::open(folder)?;
         let unarchived = journal.unarchived()?;
         let next = unarchived.first().map_or(0, |last| last.number + 1);
-        let backlog = archive.as_ref().map(|_| BTreeMap::new());
-        let mut state = State { next, journaled_below: next, backlog, ..State::default() };
-        unarchived.into_iter().for_each(|it| state.add_to_backlog(it.number, it.entry));
+        let stores = Vec::from_iter(archive.iter().flat_map(Archive::stores));
+        let backlogs = stores.iter().map(|_| Backlog::default()).collect();
+        let mut state = State { next, journaled_below: next, backlogs, ..State::default() };
+        unarchived.iter().for_each(|it| state.add_to_backlogs(it.number, &it.entry));
 
         let shared = Arc::new(Shared { state: state.into(), ..Shared::default() });
         let ((to_write, frames), (end, ended)) = (mpsc::channel(), oneshot::channel());
@@ -119,9 +135,12 @@ impl Recorder {
         let thread = std::thread::Builder::new().name("refusals".into());
         thread.spawn(move || end.send(write(journal, &frames, &writing)))?;
         let work = async move {
+            let uploads = stores.iter().enumerate().map(|(at, it)| upload(it, at, &running.0));
             tokio::select! {
                 ended = ended => ended.map_err(io::Error::other)?,
-                never = upload(archive, &running.0) => never,
+                _ = join_all(Vec::from_iter(uploads)), if !stores.is_empty() => {
+                    unreachable!("uploads never end")
+                }
             }
         };
         Ok((Self { shared, to_write }, work))
@@ -132,11 +151,11 @@ impl Recorder {
         let (mut state, entry) = (self.shared.state.lock(), Arc::new(entry));
         let number = state.next;
         state.next += 1;
-        state.add_to_backlog(number, entry.clone());
-        let oldest = state.backlog.as_ref().and_then(BTreeMap::first_key_value);
-        let archived_below = oldest.map_or(number, |(oldest, _)| *oldest);
+        state.add_to_backlogs(number, &entry);
+        let archived_below =
+            state.backlogs.iter().filter_map(Backlog::oldest).fold(number, u64::min);
         self.to_write.send(Frame { number, archived_below, entry }).ok();
-        self.shared.has_more_to_upload.notify_one();
+        self.shared.has_more_to_upload.send_replace(());
         Ticket(number)
     }
 
@@ -162,20 +181,21 @@ fn write(mut journal: Journal, frames: &mpsc::Receiver<Frame>, shared: &Shared) 
 }
 
 /// The newest entries go first, since they also show that the others are missing.
-async fn upload(archive: Option<Archive>, shared: &Shared) -> ! {
-    let Some(archive) = &archive else {
-        match std::future::pending::<std::convert::Infallible>().await {}
-    };
+async fn upload(store: &Archive, index: usize, shared: &Shared) {
     let (mut uploads, mut begun, mut is_failing) =
         (FuturesUnordered::new(), BTreeSet::new(), false);
+    let mut has_more = shared.has_more_to_upload.subscribe();
     loop {
-        if let Some(backlog) = &shared.state.lock().backlog {
-            metrics::gauge!("kestrel_rpc_unarchived_refusal_records").set(backlog.len() as f64);
-            let waiting = backlog.iter().rev().filter(|(number, _)| begun.insert(**number));
+        {
+            let state = shared.state.lock();
+            metrics::gauge!("kestrel_rpc_unarchived_refusal_records")
+                .set(state.longest_backlog() as f64);
+            let backlog = state.backlogs[index].entries.iter().rev();
+            let waiting = backlog.filter(|(number, _)| begun.insert(**number));
             for (&number, entry) in waiting.take(UPLOADS_AT_ONCE - uploads.len()) {
                 let entry = entry.clone();
                 uploads.push(async move {
-                    let stored = archived::store(archive, &entry).await;
+                    let stored = archived::store(store, &entry).await;
                     if stored.is_err() {
                         sleep(RETRY_AFTER).await;
                     }
@@ -187,19 +207,21 @@ async fn upload(archive: Option<Archive>, shared: &Shared) -> ! {
             Some((number, stored)) = uploads.next() => {
                 begun.remove(&number);
                 match (std::mem::replace(&mut is_failing, stored.is_err()), stored) {
-                    (_, Ok(())) => shared.update(|state| state.note_archived(number)),
-                    (false, Err(error)) => tracing::warn!(%error, "cannot archive what blocks refuse"),
+                    (_, Ok(())) => shared.update(|state| state.backlogs[index].remove(number)),
+                    (false, Err(error)) => {
+                        tracing::warn!(%error, store = index + 1, "cannot archive what blocks refuse");
+                    }
                     (true, Err(_)) => {}
                 }
             }
-            () = shared.has_more_to_upload.notified() => {}
+            _ = has_more.changed() => {}
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use kestrel_archive::testing::{Fault, Memory};
+    use kestrel_archive::testing::{Fault, Memory, Places};
     use tokio::task::spawn_blocking;
 
     use super::*;
@@ -232,7 +254,7 @@ mod tests {
         let (recorder, work) = open();
         let work = tokio::spawn(work);
         until_archived(&memory, 22).await;
-        while recorder.shared.state.lock().backlog_bytes > 0 {
+        while recorder.shared.state.lock().longest_backlog() > 0 {
             sleep(Duration::from_millis(10)).await;
         }
         recorder.record(entry(0, 23, &[]));
@@ -240,6 +262,28 @@ mod tests {
         work.await.unwrap().unwrap();
         let again = Journal::open(dir.path().into()).unwrap().unarchived().unwrap();
         assert_eq!(Vec::from_iter(again.iter().map(|it| it.entry.sealed.block.number)), [23]);
+    }
+
+    #[tokio::test]
+    async fn each_store_gets_every_entry_while_the_other_is_away_and_after_a_restart() {
+        for (away, up) in [(0, 1), (1, 0)] {
+            let (dir, places) = (tempfile::tempdir().unwrap(), Places::new(2, "a"));
+            let open = || Recorder::open(dir.path().into(), Some(places.follow_with_second(0, 1)));
+            places.stores[away].set_faults(|_, _| Some(Fault::Away));
+            let (recorder, work) = open().unwrap();
+            let work = tokio::spawn(work);
+            for number in 1..=20 {
+                recorder.record(entry(0, number, &[1]));
+                until_archived(&places.stores[up], number as usize).await;
+            }
+            drop(recorder);
+            work.await.unwrap().unwrap();
+
+            places.stores[away].set_faults(|_, _| None);
+            let (_recorder, work) = open().unwrap();
+            tokio::spawn(work);
+            until_archived(&places.stores[away], 20).await;
+        }
     }
 
     #[tokio::test]

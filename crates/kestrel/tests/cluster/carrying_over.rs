@@ -170,13 +170,19 @@ async fn with_the_second_store_gone_what_the_first_shows_is_carried_over_and_reo
     Hosts::kill(&mut nodes).await;
     second.close().unwrap();
     let _nodes = restore_with(&hosts, &cluster, "--replace 1 --gone-store second").await;
+    let names_the_gap = async || {
+        let ran = run(&hosts, "operator reopen --confirm-end --without-archive").await;
+        assert_ne!(ran.code, Some(0), "{ran:?}");
+        ran.stderr.contains("its second store fails").then_some(())
+    };
+    eventually("a gap for the second store", names_the_gap).await;
     let is_searched = async || {
-        let ran = run(&hosts, "operator reopen --confirm-end").await;
+        let ran = run(&hosts, "operator reopen --accept-lost-refusals").await;
         assert_ne!(ran.code, Some(0), "{ran:?}");
         ran.stderr.contains("only the first store was searched").then_some(())
     };
     eventually("a search of the first store", is_searched).await;
-    run(&hosts, "operator reopen --confirm-end --without-archive").await.succeeded();
+    run(&hosts, "operator reopen --accept-lost-refusals --without-archive").await.succeeded();
     assert!(run(&hosts, "operator blocked-wallets").await.succeeded().contains(&wallet(1)));
 }
 

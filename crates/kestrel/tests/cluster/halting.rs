@@ -45,7 +45,7 @@ async fn until_all_are_ready(cluster: &Cluster) {
     }
 }
 
-async fn until_halted(net: &Net, role: Role, running: usize) {
+pub async fn until_halted(net: &Net, role: Role, running: usize) {
     let has_halted = async || {
         let survey = GroupSurvey::take(net, role).await;
         (survey.present().count() == running && !survey.is_running()).then_some(())

@@ -24,6 +24,7 @@ use crate::rules::{Command, Entry, GenesisConfig, Ledger, ROOT};
 const SEALING_MS: u64 = PIECE_INTERVAL.as_millis() as u64;
 
 /// Reads them from the ledger's folder of the archive.
+#[derive(Clone)]
 pub(crate) struct Ends {
     pub archive: Archive,
     pub origin: Origin,

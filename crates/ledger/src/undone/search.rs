@@ -3,62 +3,34 @@
 use std::{
     collections::{BTreeSet, HashSet},
     sync::Arc,
-    time::Duration,
 };
 
-use anyhow::Context;
-use futures::{StreamExt, stream};
-use kestrel_archive::Archive;
+use futures::{StreamExt, future::OptionFuture, stream};
 use kestrel_net::{Net, blocking};
-use kestrel_node::{Node, archive::folder_of};
 use kestrel_protocol::{
     Amendment, Fork, Role, TxHash,
     ledger::Recovery,
     undone::{FenceExpiries, Findings, Gap, KeepRefused, ReadStoredRefusals, as_reverted},
 };
-use kestrel_raft::{Replica, admin::Origin};
-use kestrel_refusals::{
-    Block, Commit, Evidence, Restored,
-    archived::{self, Object},
-    split,
-};
+use kestrel_raft::Replica;
+use kestrel_refusals::{Block, Evidence, Restored, split};
 use parking_lot::Mutex;
-use tokio::time::timeout;
 
-use super::{chain::Chain, survivors::Survivors};
-use crate::{
-    backup::Ends,
-    rules::{Command, GenesisConfig, Ledger, LostDeadlines, read_kept_refusals},
+use super::{
+    chain::Chain,
+    stores::{Entries, Stores},
+    survivors::Survivors,
 };
+use crate::rules::{Command, Ledger, LostDeadlines, read_kept_refusals};
 
-/// The operator waits for a search, so an archive that is this slow to answer at all counts as away.
-const FIRST_CALL_LIMIT: Duration = Duration::from_secs(10);
 const FETCHES_AT_ONCE: usize = 8;
 /// A reply names no more gaps than this.
 const MOST_GAPS: usize = 16;
 
 pub(super) struct Sources {
-    net: Net,
-    replica: Replica<Ledger>,
-    /// The folder of the rpc nodes' entries, and the ledger's own.
-    archive: Option<(Archive, Ends)>,
-}
-
-impl Sources {
-    pub fn new(
-        node: &Node,
-        replica: &Replica<Ledger>,
-        config: Arc<GenesisConfig>,
-        own_folder: Option<&Archive>,
-    ) -> anyhow::Result<Self> {
-        let folder = folder_of(Role::Rpc, node.genesis.hash);
-        let of_rpc_nodes =
-            node.archive.as_ref().map(|it| Archive::follow(it, &folder)).transpose()?;
-        let entries = of_rpc_nodes.map(|it| it.first().part(archived::FOLDER));
-        let origin = Origin { role: node.role, genesis: node.genesis.hash };
-        let ends = own_folder.map(|archive| Ends { archive: archive.clone(), origin, config });
-        Ok(Self { net: node.net.clone(), replica: replica.clone(), archive: entries.zip(ends) })
-    }
+    pub net: Net,
+    pub replica: Replica<Ledger>,
+    pub stores: Option<Stores>,
 }
 
 /// It keeps what it has learnt from one run to the next.
@@ -158,15 +130,15 @@ impl<'a> Search<'a> {
 
     /// It also gives the sources that could not be read. `log_forced_s` is the log's present history, or 0.
     async fn read_sources(&mut self, log_forced_s: u64) -> anyhow::Result<(Chain, Vec<Gap>)> {
-        let Sources { net, replica, archive } = self.sources;
+        let Sources { net, replica, stores } = self.sources;
         replica.barrier().await?;
         let chain = Chain::read(replica, self.review).await;
         self.survivors.fence(net, FenceExpiries { history: self.review, log_forced_s }).await;
         let ((), archived) = tokio::join!(
             self.survivors.read(net, &chain, &self.evidence),
-            read_archive(archive.as_ref(), &chain, &self.evidence)
+            OptionFuture::from(stores.as_ref().map(|it| it.read(&chain, &self.evidence)))
         );
-        Ok((chain, self.unread_sources(archived.err())))
+        Ok((chain, self.unread_sources(archived.and_then(Result::err))))
     }
 
     fn expiries(&self, chain: &Chain, log_forced_s: Option<u64>) -> Vec<(Block, bool)> {
@@ -252,9 +224,9 @@ impl<'a> Search<'a> {
 
     /// Each block comes with whether it is the last that committed.
     async fn fetch_all(&self, blocks: Vec<(Block, bool)>, news: &mut News) -> Vec<Gap> {
-        let archive = Mutex::new(self.sources.archive.as_ref().map(|(entries, _)| entries));
+        let entries = self.sources.stores.as_ref().map(Stores::begin_fetching).unwrap_or_default();
         let fetches =
-            Vec::from_iter(blocks.into_iter().map(|(it, is_last)| fetch(it, is_last, &archive)));
+            Vec::from_iter(blocks.into_iter().map(|(it, is_last)| fetch(it, is_last, &entries)));
         let (mut gaps, mut fetched) = (Vec::new(), stream::iter(fetches).buffered(FETCHES_AT_ONCE));
         while !news.has_overflowed
             && let Some((hashes, gap)) = fetched.next().await
@@ -271,75 +243,23 @@ fn last_block_of(gap: &Gap) -> u64 {
     if let Gap::Blocks(blocks) = gap { *blocks.end() } else { u64::MAX }
 }
 
-/// All the hashes that can be read, the newest expiries first, and a gap if some cannot. It gives up an
-/// archive that has gone away, so that the other fetches do not wait for it. What the last committed
-/// block had postponed counts as refused.
-async fn fetch(
-    block: Block,
-    is_last: bool,
-    archive: &Mutex<Option<&Archive>>,
-) -> (Vec<TxHash>, Option<Gap>) {
+/// All the hashes that can be read, the newest expiries first, and a gap if some cannot. What the last
+/// committed block had postponed counts as refused.
+async fn fetch(block: Block, is_last: bool, entries: &Entries) -> (Vec<TxHash>, Option<Gap>) {
     let (mut hashes, mut is_whole) = (Vec::from_iter(block.refused), true);
     hashes.extend(block.expired.into_iter().rev());
     hashes.extend(block.postponed.into_iter().filter(|_| is_last));
     for object in block.objects {
-        let Some(entries) = *archive.lock() else {
-            is_whole = false;
-            break;
-        };
-        match object.fetch(entries).await {
-            Ok(fetched) => {
-                let (refused, postponed) = split(&fetched);
-                hashes.extend(refused.iter().rev().chain(postponed.iter().filter(|_| is_last)));
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot read what an undone block refused");
-                archive.lock().take_if(|_| !error.is_loss());
-                is_whole = false;
-            }
-        }
+        let fetched = entries.fetch(&object).await;
+        is_whole &= fetched.is_some();
+        let (refused, postponed) = split(fetched.as_deref().unwrap_or_default());
+        hashes.extend(refused.iter().rev().chain(postponed.iter().filter(|_| is_last)));
     }
     (
         hashes,
         (!is_whole && (is_last || !block.is_stored))
             .then_some(Gap::Blocks(block.number..=block.number)),
     )
-}
-
-async fn read_archive(
-    archive: Option<&(Archive, Ends)>,
-    chain: &Chain,
-    evidence: &Mutex<Evidence>,
-) -> anyhow::Result<()> {
-    let Some((entries, ends)) = archive else { return Ok(()) };
-    let histories = timeout(FIRST_CALL_LIMIT, archived::histories(entries)).await;
-    for history in histories.context("it does not answer")?? {
-        let (mut last_ms, mut has_met_chain) = (0, false);
-        let are_needless = |objects: &[Object]| {
-            let mut blocks = objects.iter().map(|it| it.sealed.block);
-            let times_ms = blocks.clone().map(|it| it.timestamp_s.saturating_mul(1000));
-            last_ms = times_ms.fold(last_ms, u64::max);
-            // An expiry is filed under the head of its time, which may be well before its own block.
-            let meets_chain = blocks.any(|it| chain.has(it.number, it.hash));
-            (last_ms > 0 && chain.ignores(history, last_ms))
-                || std::mem::replace(&mut has_met_chain, meets_chain)
-        };
-        let objects = archived::list(entries, history, are_needless).await?;
-        let mut evidence = evidence.lock();
-        objects.into_iter().for_each(|object| evidence.add_object(object));
-    }
-    let is_wanted = |history, last_ms| chain.has_lost(history) && !chain.ignores(history, last_ms);
-    for (history, end) in ends.read(is_wanted).await? {
-        let mut evidence = evidence.lock();
-        if let Some((number, hash, time_ms)) = end.head {
-            evidence.add_archived_head(history, number, hash, time_ms);
-            if let Some((number, hash, end)) = end.committed {
-                evidence.add_commit(Commit { end, number, hash, history, time_ms });
-            }
-        }
-        end.opened_at.into_iter().for_each(|position| evidence.add_opening(history, position));
-    }
-    Ok(())
 }
 
 #[cfg(test)]

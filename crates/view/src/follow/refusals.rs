@@ -36,7 +36,7 @@ impl Refusals {
         node: &Node,
     ) -> anyhow::Result<(Self, impl Future<Output = anyhow::Result<()>> + use<>)> {
         let archive = node.open_archive()?.filter(|_| !node.is_drill());
-        let archive = archive.map(|it| it.first().part(archived::FOLDER).apart());
+        let archive = archive.map(|it| it.part(archived::FOLDER).apart());
         let folder = node.data_dir.join(journal::FOLDER);
         let failed = format!("cannot use {}", folder.display());
         let opened = blocking(move || Recorder::open(folder, archive)).await;

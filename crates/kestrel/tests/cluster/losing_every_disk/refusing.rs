@@ -190,6 +190,51 @@ async fn the_archive_alone_keeps_a_refusal_through_several_lost_histories() {
 }
 
 #[tokio::test]
+async fn the_second_store_alone_keeps_a_refusal_that_came_while_the_first_was_away() {
+    let second = tempfile::tempdir().unwrap();
+    let mut chain = Chain::start(&[&format!("--second-archive={}", second.path().display())]).await;
+    chain.move_archive("archive", "away");
+    chain.refuse().await;
+    let hash = alloy_primitives::keccak256(&chain.withdrawal);
+    let has_hash = |bytes: Vec<u8>| bytes.windows(32).any(|it| it == hash);
+    let is_stored = async || {
+        let all = crate::archiving::files_under(second.path()).into_iter();
+        let mut entries = all.filter(|it| it.to_string_lossy().contains(ENTRIES));
+        entries.find(|it| !it.to_string_lossy().contains('#') && fs::read(it).is_ok_and(has_hash))
+    };
+    eventually("the refusal in the second store", is_stored).await;
+    destroy(&mut chain.net).await;
+    chain.move_archive("away", "archive");
+    restore_backup(&chain.net).await;
+    chain.net.resume(&[]).await;
+    crate::restoring::reopen(&chain.net).await;
+    chain.assert_stays_refused().await;
+}
+
+#[tokio::test]
+async fn a_review_reads_the_place_that_the_archive_has_moved_to_while_the_replica_ran() {
+    let mut net = Devnet::start(&[crate::following::ONE_OF_EACH, &["--logs", "1"]].concat()).await;
+    pay_once_ready(&net).await;
+    fs::create_dir(net.home().join("new")).unwrap();
+    net.run(&["archive", "move", "new"]).await.succeeded();
+    fs::remove_dir_all(net.home().join(".kestrel/archive")).unwrap();
+    let leader = net.leader(Role::Ledger).await;
+    let lost = [&*leader, if leader == "ledger-1" { "ledger-2" } else { "ledger-1" }];
+    for name in lost {
+        net.kill(name).await;
+    }
+    for name in lost {
+        fs::remove_dir_all(&net.node(name).data_dir).unwrap();
+        net.restart(name);
+    }
+    let operator = net.client.cluster.operator_net().unwrap();
+    crate::halting::until_halted(&operator, Role::Ledger, 3).await;
+    net.force(&["replica", "recover", "--force"]).await.succeeded();
+    crate::restoring::reopen(&net).await;
+    pay_once_ready(&net).await;
+}
+
+#[tokio::test]
 async fn a_listing_that_is_undone_outlasts_the_record_of_the_first_refusal() {
     let mut chain = Chain::start(&[]).await;
     chain.refuse().await;

@@ -70,7 +70,8 @@ impl Replayer {
     }
 
     /// The last entry that `pieces` lead to from `snapshot`, and the record there, with what became of the allocations that are open in `own`.
-    /// The inner error says why this host cannot replay them.
+    /// The inner error says why this host cannot replay them. The caller then assumes the worst, which
+    /// cannot be undone, so an archive that is only away is always the outer error.
     pub async fn replay(
         &self,
         archive: &Archive,
@@ -90,11 +91,11 @@ impl Replayer {
                 early_tokens.extend(copy.replay.machine.token_hashes().map(|it| (it.1, it.0)));
             }
             let apply = move || {
-                check_room(&copy.scratch.0, 0)?;
-                copy.replay.apply(&entries, piece.last)?;
-                anyhow::Ok(copy)
+                let applied = check_room(&copy.scratch.0, 0)
+                    .and_then(|()| Ok(copy.replay.apply(&entries, piece.last)?));
+                anyhow::Ok(copy.unless_outage(applied)?.map(|()| copy))
             };
-            copy = match blocking(apply).await {
+            copy = match blocking(apply).await? {
                 Ok(copy) => copy,
                 Err(problem) => return Ok(Err(problem)),
             };
@@ -103,8 +104,12 @@ impl Replayer {
         let finished = copy.clone();
         let (reached, mut record) = blocking(move || finished.lock().finish(&open)).await;
         let edits = compare_edits(&copy, own, archive).await;
-        if let Err(problem) = blocking(move || copy.lock().replay.check()).await {
-            return Ok(Err(problem.into()));
+        let check = move || {
+            let copy = copy.lock();
+            copy.unless_outage(copy.replay.check().map_err(Into::into))
+        };
+        if let Err(problem) = blocking(check).await? {
+            return Ok(Err(problem));
         }
         record.edits = Some(edits?);
         early_tokens.retain(|hash, _| !record.tokens.contains_key(hash));
@@ -138,6 +143,11 @@ impl Replayer {
 }
 
 impl Replaying {
+    /// A step's failure is the outer error, if an old row could not be read while the archive was away.
+    fn unless_outage(&self, step: anyhow::Result<()>) -> anyhow::Result<anyhow::Result<()>> {
+        if self.replay.cold().has_met_outage() { step.map(Ok) } else { Ok(step) }
+    }
+
     fn finish(&mut self, open: &Allocations) -> (u64, Record) {
         let end = self.replay.place();
         self.replay.edit(|ledger, tables| {
