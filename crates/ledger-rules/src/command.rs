@@ -14,8 +14,8 @@ use kestrel_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Action, Admitted, CarryOver, Ledger, LostDeadlines, NewRun, OldRows, Screened, Write, Written,
-    screening::legs_of, v1,
+    Action, Admitted, CarryOver, Grant, Ledger, LostDeadlines, NewRun, OldRows, Screened, Write,
+    Written, screening::legs_of, v1,
 };
 
 /// A command as it is stored, under the version of the rules that apply it.
@@ -90,6 +90,8 @@ pub enum Command {
         call: Box<Extensible<ContinueHolds>>,
     },
     AddRun(Extensible<NewRun>),
+    /// As `ReopenAfter`, which grants nothing.
+    ReopenWith(Extensible<Grant>),
 }
 
 /// Here and in [`Suspension`], `participant` is the one that the topology lists for the calling verifier.
@@ -196,11 +198,16 @@ impl Ledger {
                 Reply::Nothing
             }
             Command::Reopen { generation } => {
-                self.reopen(Recovery { generation, ..self.recovery() }, tables);
+                let after = Recovery { generation, ..self.recovery() };
+                self.reopen(&Grant { after, ..Grant::default() }, tables);
                 Reply::Nothing
             }
-            Command::ReopenAfter(recovery) => {
-                self.reopen(recovery, tables);
+            Command::ReopenAfter(after) => {
+                self.reopen(&Grant { after, ..Grant::default() }, tables);
+                Reply::Nothing
+            }
+            Command::ReopenWith(grant) => {
+                self.reopen(&grant, tables);
                 Reply::Nothing
             }
             Command::BeginVersion3 => {

@@ -91,7 +91,7 @@ pub use follow::{MAX_ENTRIES_PER_UPDATE, add_commits};
 pub use genesis_config::{GenesisConfig, GenesisConfigError, token_hash};
 pub use history::DATED_GRACE_MS;
 pub use holds::{
-    Bar, HoldTime, LONGEST_EDIT_WAIT_MS, LONGEST_NOTICE_STEP_MS, LossCause, LostDeadlines,
+    Bar, Grant, HoldTime, LONGEST_EDIT_WAIT_MS, LONGEST_NOTICE_STEP_MS, LossCause, LostDeadlines,
     MAX_NOTICES_PER_BANK, NewHoldTime, WRONG_PREDICTIONS_BEFORE_WAIT, Written, extension_size,
 };
 pub use ledger::{Account, Ledger};

@@ -45,7 +45,7 @@ impl Ledger {
             && !report.hashes.is_subset(&self.lost_refusals)
     }
 
-    pub(super) fn keep_refused(&mut self, report: &KeepRefused, tables: &mut dyn Tables) {
+    pub(crate) fn keep_refused(&mut self, report: &KeepRefused, tables: &mut dyn Tables) {
         if self.is_news(report) {
             let room = Amendment::MAX_REFUSED - self.lost_refusals.len();
             let listed: BTreeSet<TxHash> =

@@ -13,7 +13,7 @@ use kestrel_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{About, Deed, Kind, Ledger, Party, read_acts, read_proposal, sources::Changes};
+use super::{About, Deed, Grant, Kind, Ledger, Party, read_acts, read_proposal, sources::Changes};
 
 /// Generation `g` numbers a party's updates from `g` times this, plus one. It lasts 49 years at
 /// [`NUMBERS_PER_SECOND`], and the first nine generations fit a spreadsheet's 15 digits.
@@ -190,9 +190,10 @@ impl Ledger {
     }
 
     /// Does nothing unless the operator has reviewed this very recovery.
-    pub(super) fn reopen(&mut self, reviewed: Recovery, tables: &mut dyn Tables) {
+    pub(super) fn reopen(&mut self, grant: &Grant, tables: &mut dyn Tables) {
         let is_unfinished = self.has(Fork::Rejoining) && self.unfinished(tables).is_some();
-        if self.is_closed() && reviewed == self.recovery() && !is_unfinished {
+        if self.is_closed() && grant.after == self.recovery() && !is_unfinished {
+            self.fence(grant, tables);
             self.restores.is_closed = false;
             let about = About::Party(Party::Operator);
             self.tell(Party::Operator, Kind::Reopened, 0, about, tables);

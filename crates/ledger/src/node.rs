@@ -54,9 +54,9 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     calls::serve(&node.net, &replica, &reader, outages.clone());
     keys.clone().serve(&node.net, replica.clone());
     let shortfall = backup::Shortfall::default();
-    review::serve(&node, &replica, keys.clone(), shortfall.clone());
+    let searches = undone::spawn(&node, &replica, genesis_config.clone(), reads.as_ref());
+    review::serve(&node, &replica, keys.clone(), shortfall.clone(), searches);
     participants::serve(&node, &replica);
-    undone::spawn(&node, &replica, genesis_config.clone(), reads.as_ref());
     {
         // On threads of their own, banks' requests are never in a queue with builders' calls.
         let (banks, beat) = Beat::pool("banks", BANK_THREADS, BANK_BEAT, BANK_BEAT_FROM_PER_S)?;

@@ -17,6 +17,7 @@ use crate::{
     backup::{Shortfall, Uploads},
     rules::{Action, CarryOver, Command, KeyOf, Ledger, Party, Unfinished, Write, Written},
     service_keys::ServiceKeys,
+    undone::Searches,
 };
 
 pub fn serve(
@@ -24,6 +25,7 @@ pub fn serve(
     replica: &Replica<Ledger>,
     keys: Arc<ServiceKeys>,
     shortfall: Shortfall,
+    searches: Arc<Searches>,
 ) {
     let (has_archive, uploads) = (archive.is_some(), Uploads::of(node));
     let (this, own_net) = (replica.clone(), net.clone());
@@ -35,6 +37,7 @@ pub fn serve(
             (keys.clone(), own_net.clone()),
             call,
             has_archive.then(|| shortfall.clone()),
+            searches.clone(),
         )
     });
     net.handle(|_: Caller, _: Reopen| async {
@@ -59,8 +62,9 @@ pub fn serve(
 async fn reopen(
     replica: Replica<Ledger>,
     (keys, net): (Arc<ServiceKeys>, Net),
-    EndReview { review: reviewed, is_devnet, newest_keys, lost_fee_account }: EndReview,
+    EndReview { review: reviewed, is_devnet, newest_keys, lost_fee_account, granted }: EndReview,
     search: Option<Shortfall>,
+    searches: Arc<Searches>,
 ) -> Result<(), CallError> {
     replica.barrier().await?;
     if replica.read(|ledger, _| ledger.review().is_none_or(|it| it.0 != reviewed)) {
@@ -107,7 +111,7 @@ async fn reopen(
              has brought the old one back; run `kestrel operator rotate-key fees`"
         )));
     }
-    Ok(replica.submit(Command::ReopenAfter(reviewed).into()).await.map(drop)?)
+    Ok(replica.submit(searches.ending(reviewed, granted)?.into()).await.map(drop)?)
 }
 
 /// The archive may lack a change of a participant's key, but its verifiers had the new one first.

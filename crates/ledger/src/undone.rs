@@ -9,7 +9,8 @@
 //! | `lost_log` | the same for what had expired, after a recovery of the log alone |
 //! | `chain` | which blocks and histories the ledger under review has |
 //!
-//! Only the list is replicated. A new leader searches again, and so judges the gaps for itself.
+//! Only the list is replicated until the review ends, since a later search can overturn the rest. A new
+//! leader searches again, and so judges the gaps and the [`Grant`] for itself.
 
 mod chain;
 mod lost_log;
@@ -38,7 +39,7 @@ use self::{
     search::{Search, Sources},
     stores::Stores,
 };
-use crate::rules::{GenesisConfig, Ledger};
+use crate::rules::{Command, GenesisConfig, Grant, Ledger};
 
 const POLL: Duration = Duration::from_millis(100);
 /// How long a call waits for a result, before its caller has to ask again.
@@ -51,12 +52,12 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 /// A review, and how old it was.
 type Moment = (Recovery, u64);
 
-struct Searches {
+pub struct Searches {
     replica: Replica<Ledger>,
     /// The moment after which the operator last wanted a search to begin.
     wanted: watch::Sender<Option<Moment>>,
     /// When the last search began, and what it found.
-    found: watch::Sender<Option<(Moment, Findings)>>,
+    found: watch::Sender<Option<(Moment, Findings, Grant)>>,
 }
 
 fn is_as_late((review, age_ms): Moment, (wanted_review, wanted_age_ms): Moment) -> bool {
@@ -69,7 +70,7 @@ pub fn spawn(
     replica: &Replica<Ledger>,
     config: Arc<GenesisConfig>,
     archive: Option<&Archive>,
-) {
+) -> Arc<Searches> {
     let stores = Stores::new(node, config, archive);
     let sources = Arc::new(Sources { net: node.net.clone(), replica: replica.clone(), stores });
     lost_log::spawn(node, replica, sources.clone());
@@ -77,12 +78,36 @@ pub fn spawn(
     let searches = Arc::new(Searches { replica: replica.clone(), wanted, found });
     let asked = searches.clone();
     node.net.handle(move |_: Caller, call: SearchRefusals| asked.clone().answer(call));
+    let running = searches.clone();
     node.net.spawn(async move {
-        while_leading(&searches.replica, || searches.run(&sources)).await;
+        while_leading(&running.replica, || running.run(&sources)).await;
     });
+    searches
 }
 
 impl Searches {
+    /// The command that ends this review. It grants at least the block that the operator was `shown`.
+    pub fn ending(&self, review: Recovery, shown: Option<u64>) -> Result<Command, CallError> {
+        let found = self.found.borrow().clone().filter(|((of, _), ..)| *of == review);
+        let Some((_, findings, grant)) = found else {
+            let problem = "the search of the undone blocks has not ended";
+            return Err(CallError::Unavailable(problem.into()));
+        };
+        let (has_grants, needs_fence) =
+            self.replica.read(|ledger, _| (ledger.has(Fork::Grants), ledger.needs_fence(&grant)));
+        let problem = if !has_grants && needs_fence {
+            "only protocol version 7 keeps a chain's deadlines through a recovery; run `kestrel \
+             operator activate` first"
+        } else if findings.granted < shown {
+            "Harrowgate has lost sight of some final blocks meanwhile; run this again"
+        } else if has_grants {
+            return Ok(Command::ReopenWith(grant.into()));
+        } else {
+            return Ok(Command::ReopenAfter(review));
+        };
+        Err(CallError::Invalid(problem.into()))
+    }
+
     async fn answer(self: Arc<Self>, call: SearchRefusals) -> Result<Option<Findings>, CallError> {
         let status = self.replica.status().borrow().clone();
         if !status.leading {
@@ -93,7 +118,7 @@ impl Searches {
         let mut found = self.found.subscribe();
         let result = found.wait_for(|it| it.as_ref().is_some_and(|it| is_as_late(it.0, wanted)));
         let result = timeout(RESULT_WAIT, result).await.ok().and_then(Result::ok);
-        Ok(result.and_then(|it| Some(it.clone()?.1)))
+        Ok(result.and_then(|it| Some(it.as_ref()?.1.clone())))
     }
 
     /// Before that fork no block can list anything.
@@ -123,9 +148,9 @@ impl Searches {
                 let pause = (10 * began.elapsed()).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
                 due = Some(Instant::now() + pause);
                 match result {
-                    Ok(findings) => {
+                    Ok((findings, grant)) => {
                         (last, due) = (Some(now), due.filter(|_| !findings.gaps.is_empty()));
-                        self.publish(now, findings);
+                        self.publish(now, findings, grant);
                     }
                     Err(error) => tracing::warn!(%error, "cannot list what undone blocks refused"),
                 }
@@ -134,13 +159,19 @@ impl Searches {
         }
     }
 
-    fn publish(&self, began: Moment, findings: Findings) {
-        let before = self.found.send_replace(Some((began, findings.clone())));
-        if before.is_none_or(|((review, _), before)| review != began.0 || before != findings) {
-            let Findings { listed, gaps, .. } = findings;
+    fn publish(&self, began: Moment, findings: Findings, grant: Grant) {
+        let before = self.found.send_replace(Some((began, findings.clone(), grant)));
+        if before.is_none_or(|((review, _), before, _)| review != began.0 || before != findings) {
+            let Findings { listed, gaps, granted, .. } = findings;
             match gaps.first() {
-                None => tracing::info!(listed, "the record of the undone blocks has no known gap"),
-                Some(gap) => tracing::warn!(listed, %gap, "some undone refusals may be missing"),
+                None => tracing::info!(
+                    listed,
+                    granted,
+                    "the record of the undone blocks has no known gap"
+                ),
+                Some(gap) => {
+                    tracing::warn!(listed, granted, %gap, "some undone refusals may be missing")
+                }
             }
         }
     }

@@ -154,6 +154,9 @@ pub enum Fork {
     /// On a chain with deadlines, a transaction falls with the refused one before it, wherever that was
     /// queued. Before, it could wait for a gap, or come after the next cut, and run later.
     RefusedNonceBlocks,
+    /// On a chain with deadlines, the end of a review expires all that came before it, but for the blocks
+    /// that it proves to have been final. Before, each search could only add to what was spared.
+    Grants,
 }
 
 impl Fork {
@@ -217,6 +220,7 @@ impl Fork {
             Self::OneMissPerStall => 7,
             Self::RetiredBanksRejoin => 7,
             Self::RefusedNonceBlocks => 7,
+            Self::Grants => 7,
         }
     }
 }

@@ -83,7 +83,7 @@ pub struct GetConfirmers;
 call!(GetConfirmers => BTreeMap<String, PublicKey>, "/ledger/GetConfirmers", Role::FOLLOWERS);
 
 /// Names one restore or forced recovery of the ledger, as its [`Heartbeat`] does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Recovery {
     pub generation: u64,
@@ -109,6 +109,9 @@ pub struct EndReview {
     /// From that search's [findings](crate::undone::Findings).
     #[serde(default)]
     pub lost_fee_account: Option<alloy_primitives::Address>,
+    /// From those findings too. Harrowgate stays closed rather than grant less.
+    #[serde(default)]
+    pub granted: Option<u64>,
 }
 call!(EndReview => (), "/ledger/EndReview", &[Role::Operator]);
 

@@ -124,6 +124,9 @@ pub struct Findings {
     /// A lost history had changed the account for fees to this, and nobody has set one since.
     #[serde(default)]
     pub lost_fee_account: Option<Address>,
+    /// On a chain with deadlines, the last block whose transactions run again. It is the head if none does.
+    #[serde(default)]
+    pub granted: Option<u64>,
 }
 
 /// A history of the log that may lack transactions which were called expired, and Harrowgate's own.

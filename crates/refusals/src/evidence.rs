@@ -7,6 +7,7 @@
 //! committed is allowed, since those transactions were told `refusing`. But a rebuilt block may have
 //! included them for good, so a block is left out if Harrowgate's own record shows a rival in its place.
 
+mod grant;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,7 @@ use std::{
 };
 
 use alloy_primitives::B64;
+pub use grant::Commit;
 use kestrel_protocol::{
     BlockHash, Position, TxHash,
     ledger::Recovery,
@@ -71,20 +73,7 @@ pub struct Block {
 pub struct Evidence {
     blocks: BTreeMap<Id, Block>,
     histories: BTreeMap<Recovery, History>,
-    commits: BTreeSet<Commit>,
     expiries: BTreeMap<Expiry, Block>,
-}
-
-/// Harrowgate's own word that it committed a block. Followers can withhold one, but not make one up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Commit {
-    /// The first log position that the block does not cover. Commits are ordered by it.
-    pub end: Position,
-    pub number: u64,
-    pub hash: BlockHash,
-    pub history: Recovery,
-    /// A time at which that history was running.
-    pub time_ms: u64,
 }
 
 #[derive(Default)]
@@ -93,6 +82,8 @@ struct History {
     sealed: BTreeSet<Id>,
     /// Blocks that are said to have committed.
     heads: BTreeSet<Id>,
+    /// Those of them that surely have.
+    commits: BTreeSet<Commit>,
     /// The last that Harrowgate's archived entries commit.
     archived_head: Option<Id>,
     /// The furthest that a block with an entry reaches.
@@ -143,14 +134,15 @@ impl Evidence {
         self.history(history, time_ms).heads.insert((number, hash));
     }
 
-    pub fn add_commit(&mut self, commit: Commit) {
-        self.commits.insert(commit);
-    }
-
     /// The same, from Harrowgate's own entries. Only such a head can rule a block out.
     pub fn add_archived_head(&mut self, of: Recovery, number: u64, hash: BlockHash, time_ms: u64) {
         self.add_head(of, number, hash, 0);
         self.history(of, time_ms).archived_head = Some((number, hash));
+    }
+
+    pub fn add_commit(&mut self, of: Recovery, commit: Commit) {
+        self.add_head(of, commit.number, commit.hash, 0);
+        self.history(of, 0).commits.insert(commit);
     }
 
     /// `history` had opened a block at `position`.
@@ -229,17 +221,6 @@ impl Evidence {
                 || (may_lack_mark && (is_past_head || number >= head.number))
         };
         self.expiries.iter().rev().filter(|(expiry, _)| is_lost(expiry)).collect()
-    }
-
-    /// The last undone block that has surely committed, and has an entry. Deadlines are waived up to
-    /// its end, so no follower's word may move that.
-    pub fn last_committed(&self, chain: &impl Restored) -> Option<Commit> {
-        let has_entry = |id| self.histories.values().any(|it| it.sealed.contains(&id));
-        self.commits.iter().copied().rfind(|&Commit { number, hash, history, time_ms, .. }| {
-            !chain.ignores(history, time_ms)
-                && !chain.has(number, hash)
-                && has_entry((number, hash))
-        })
     }
 
     /// The blocks that this history may have committed and the chain lacks, with or without entries.

@@ -8,7 +8,7 @@
 //! | `recorder` | an rpc node stores an [`Entry`] for each block that it seals, in both places below |
 //! | `journal` | the newest entries, on that node's disk |
 //! | `archived` | every entry, as an object in each store of the archive |
-//! | `evidence` | during a review, which of those blocks are undone, and which have no entry |
+//! | `evidence` | during a review, which of those blocks are undone, which have no entry, and which may run again |
 //!
 //! # Invariants
 //!
@@ -85,8 +85,8 @@ pub struct Entry {
 }
 
 /// On a chain with deadlines, an entry goes on with the transactions that its block could have run,
-/// but left to its child. If no child committed they may have been called expired, although they lie
-/// in the part of the log that a restore spares. So they are refused too.
+/// but left to its child. If a review grants the block and no child, they lie in the part of the log
+/// that is spared, although they may have been refused or called expired. So they are refused too.
 pub const THEN_POSTPONED: TxHash = TxHash::new(*b"kestrel: the rest were postponed");
 
 /// An entry's hashes, as those that were refused and those that were postponed.

@@ -4,16 +4,12 @@
 use std::collections::BTreeSet;
 
 use kestrel_chain::testing::Wallet;
-use kestrel_ledger::rules::{Action, Command, Done, LostDeadlines, NewParams, Party};
-use kestrel_protocol::ledger::LogRecovery;
-use kestrel_protocol::undone::KeepRefused;
-use kestrel_protocol::{Amendment, Reason, TxHash, VERSION};
-use kestrel_raft::Machine;
+use kestrel_ledger::rules::{Action, Done, NewParams, Party};
+use kestrel_protocol::{Amendment, Reason, VERSION};
 use rand::Rng;
 
 use crate::clients::WALLETS;
-use crate::promises::{Cause, Count};
-use crate::stores::Store;
+use crate::promises::Count;
 use crate::world::{Shape, World};
 
 const STEP_MS: u64 = 500;
@@ -50,42 +46,6 @@ impl World {
         let has_enough = provers as u64 > proof_ms.div_ceil(interval_ms);
         proof_ms * if has_enough { 1 } else { 2 } + 5 * interval_ms / 2
     }
-
-    /// Harrowgate goes on from this world's state, while the log has all that `lost` accepted.
-    pub fn restore_after(&mut self, lost: &mut World) {
-        self.take_log_of(lost);
-        let Store { machine, tables, clock, .. } = &mut self.ledger;
-        machine.go_on_by_force(None, clock.now_ms / 1000, tables);
-        let (after, head) = (machine.recovery(), lost.ledger.machine.heartbeat());
-        let undone = &lost.promises.committed[self.promises.committed.len()..];
-        let refusals = undone.iter().flat_map(|block| &block.refusals);
-        let is_first = |hash: &TxHash| !lost.promises.list.deadlines.included.contains(hash);
-        let postponed = undone.last().into_iter().flat_map(|block| block.postponed());
-        let txs = refusals.map(|it| &it.tx).chain(postponed);
-        let hashes = txs.map(|tx| tx.hash).filter(is_first).collect();
-        let mark_ms = head.deadlines.and_then(|it| it.mark_ms).unwrap_or(0);
-        let found = LostDeadlines { after, committed_end: head.end, mark_ms };
-        for command in [
-            Command::NoteLogRecovery(Some(LogRecovery { forced_s: 0, now_ms: clock.now_ms })),
-            Command::KeepRefused(KeepRefused { after, hashes }.into()),
-            Command::CarryDeadlinesOver(found.into()),
-            Command::ReopenAfter(after),
-        ] {
-            machine.execute(clock.now_ms, command, tables);
-        }
-        assert!(!machine.is_closed());
-        self.promises.list.on_restore(&self.ledger);
-        let Store { machine, tables, .. } = &self.ledger;
-        let refused = kestrel_ledger::rules::read_kept_refusals(tables).collect::<BTreeSet<_>>();
-        let due =
-            Amendment::new(VERSION, self.params.clone()).after(machine.heartbeat().recoveries());
-        let (list, number) = (&mut self.promises.list, machine.record().number + 1);
-        list.amendments.split_off(&number);
-        list.amendments.insert(number, Amendment { refused: refused.into(), ..due });
-        list.deadlines.spared_to = head.end;
-        list.deadlines.inherit(&lost.promises.list.deadlines);
-        list.follow(Cause::Other, &self.ledger);
-    }
 }
 
 /// Plays the first `steps` of a seed's story. The limit changes only in its first half.
@@ -115,7 +75,7 @@ pub fn run(seed: u64) -> BTreeSet<Seen> {
     if seed.is_multiple_of(3) {
         let mut lost = std::mem::replace(&mut world, play(seed, STEPS / 2));
         let undone = world.promises.committed.len();
-        world.restore_after(&mut lost);
+        world.restore_after(&mut lost, 0.0);
         world.run_with_load(10_000);
         finish(&mut world);
         let was_final = |hash| lost.promises.list.deadlines.included.contains(hash);
@@ -166,6 +126,18 @@ fn counted(world: &World) -> impl Iterator<Item = Seen> + use<> {
         (Seen::FullBlock, promises.count(Count::FullBlocks)),
     ];
     counts.into_iter().filter_map(|(it, count)| (count > 0).then_some(it))
+}
+
+/// A restore whose review lacks some of the records of the lost blocks, and some proofs of their commits.
+/// It returns whether a refusal was left off the list, and whether a final payment ran again.
+pub fn run_with_lost_evidence(seed: u64) -> (bool, bool) {
+    let (mut lost, mut world) = (play(seed, STEPS), play(seed, STEPS / 2));
+    let undone = world.promises.committed.len();
+    let unlisted = world.restore_after(&mut lost, 0.15);
+    world.run_with_load(10_000);
+    finish(&mut world);
+    let mut included = world.promises.committed[undone..].iter().flat_map(|block| &block.txs);
+    (unlisted > 0, included.any(|tx| lost.promises.list.deadlines.included.contains(&tx.hash)))
 }
 
 /// Once faults have stopped and the clocks agree, the chain pays again.

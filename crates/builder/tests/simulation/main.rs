@@ -17,6 +17,7 @@ mod lies;
 mod nodes;
 mod payouts;
 mod promises;
+mod restoring;
 mod rogue;
 mod scenarios;
 mod stores;
@@ -114,6 +115,12 @@ fn seeds_make_nothing_final_past_its_deadline_and_pay_again_once_faults_stop() {
     let (longer, _) = run_seeds_or("0..4", deadlines::run_past_the_hold_time);
     let seen = std::collections::BTreeSet::from_iter(runs.into_iter().chain(longer).flatten());
     assert!(seen.iter().eq(deadlines::Seen::VARIANTS) || is_chosen, "only {seen:?}");
+}
+
+#[test]
+fn seeds_pay_nothing_that_had_failed_whichever_records_and_proofs_a_restore_lacks() {
+    let (runs, is_chosen) = run_seeds_or("0..12", deadlines::run_with_lost_evidence);
+    assert!(runs.contains(&(true, true)) || is_chosen, "only {runs:?}");
 }
 
 #[test]

@@ -569,8 +569,13 @@ async fn a_chain_restored_at_version_5_reopens_with_no_old_right_once_version_6_
     let refusal = ledger.call(&Reopen(review), 10 * limit).await.unwrap_err();
     assert!(refusal.to_string().contains("older than Harrowgate"), "{refusal}");
     // Genesis says that this is no devnet, whatever the caller claims.
-    let end =
-        EndReview { review, is_devnet: true, newest_keys: Vec::new(), lost_fee_account: None };
+    let end = EndReview {
+        review,
+        is_devnet: true,
+        newest_keys: Vec::new(),
+        lost_fee_account: None,
+        granted: None,
+    };
     let refusal = ledger.call(&end, 10 * limit).await.unwrap_err();
     assert!(refusal.to_string().contains("no new one: 42"), "{refusal}");
 

@@ -18,17 +18,17 @@ use kestrel_protocol::{
     terms::Terms,
     undone::BlockLink,
 };
-use kestrel_refusals::{Entry, Expiry, Recorder, Sealed, journal};
+use kestrel_refusals::{Entry, Expiry, Recorder, Sealed, THEN_POSTPONED, journal};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use crate::{
     bootstrapping::stalled_saying,
-    forcing::force,
+    forcing::{force, lose_all_but, order, start_group},
     forging::{append, append_unchecked},
     harness::{Devnet, coins, eventually, outcome},
-    losing_every_disk::objects,
+    losing_every_disk::{objects, until_archived},
     outlasting::set_fault,
     restoring::{reopen, reopen_without_consent, restore, until_review_has_begun},
 };
@@ -419,6 +419,82 @@ async fn the_archive_alone_keeps_an_expiry_when_a_recovery_undoes_the_limit() {
     reopen(&net).await;
     assert_eq!(outcome(&net.client, tx.hash).await.reason.as_deref(), Some("refused_before"));
     assert_nothing_was_paid(&net).await;
+}
+
+/// Entries show that a block was submitted, and only a later block would show that it was accepted.
+#[tokio::test]
+async fn the_archive_alone_proves_the_last_commit_and_what_was_in_flight_expires() {
+    let mut net = Devnet::start(&["--settle-within", "1h"]).await;
+    pay_in_time(&net).await;
+    net.kill("ledger-3").await;
+    pay_in_time(&net).await;
+    signal_all(&net, Role::Builder, Signal::SIGSTOP);
+    let in_flight = Wallet::new(0).pay(0, NEVER_PAID, 1);
+    send(&net, &in_flight).await;
+    until_archived(&net).await;
+    let last = harrowgates_head(&net).await.number;
+    until_archived(&net).await;
+
+    let followers = destroy_followers(&mut net).await;
+    force(&mut net, Role::Ledger, "ledger-3").await;
+    followers.iter().for_each(|name| net.restart(name));
+    until_review_has_begun(&net.client.cluster).await;
+    let granted = format!("Payments up to block {last} stand or run again");
+    let asked = async || {
+        Some(net.run(&["operator", "reopen"]).await).filter(|it| it.stdout.contains(&granted))
+    };
+    eventually(&granted, asked).await.failed_naming(&["stays closed"]);
+    reopen(&net).await;
+    assert_eq!(outcome(&net.client, in_flight.hash).await.reason.as_deref(), Some("expired"));
+    assert_nothing_was_paid(&net).await;
+}
+
+#[tokio::test]
+async fn a_final_call_runs_again_although_an_early_search_saw_it_still_postponed() {
+    let mut net = Devnet::start(&["--settle-within", "1h"]).await;
+    pay_in_time(&net).await;
+    net.kill("ledger-3").await;
+    let [archive, away] = ["archive", "away"].map(|it| net.home().join(".kestrel").join(it));
+    fs::rename(&archive, &away).unwrap();
+    let early = pay_in_time(&net).await;
+    until_status(&net, "rpc-2", early, "finalized").await;
+
+    // As far as this node has heard, every block has left the call to its child.
+    net.kill("rpc-2").await;
+    let call = Wallet::new(0).pay(0, PAYEE, 1);
+    let folder = net.node("rpc-2").data_dir.join(journal::FOLDER);
+    let entries = Vec::from_iter(journal::entries(&journal::read(&folder, 0).unwrap().unwrap()));
+    let (recorder, work) = Recorder::open(folder, None).unwrap();
+    for Entry { sealed, .. } in entries {
+        recorder.record(Entry { sealed, refused: vec![THEN_POSTPONED, call.hash] });
+    }
+    drop(recorder);
+    work.await.unwrap();
+    pay_in_time(&net).await;
+    send(&net, &call).await;
+    until_status(&net, "rpc-1", call.hash, "finalized").await;
+    pay_in_time(&net).await;
+
+    let mut late = net.client.cluster.nodes.clone();
+    late.retain(|node| Role::FOLLOWERS.contains(&node.role) && node.name != "rpc-2");
+    for node in &late {
+        net.kill(&node.name).await;
+    }
+    lose_all_but(&mut net, Role::Ledger, "ledger-3").await;
+    fs::rename(away, archive).unwrap();
+    order(&net, "ledger-3", &[]).await.succeeded();
+    start_group(&mut net, Role::Ledger).await;
+    net.restart("rpc-2");
+    until_review_has_begun(&net.client.cluster).await;
+    let has_read_it = async || {
+        let said = net.run(&["operator", "reopen"]).await.stderr;
+        said.contains("no answer from rpc-1, whose").then_some(())
+    };
+    eventually("a search that reads only rpc-2", has_read_it).await;
+    late.iter().for_each(|node| net.restart(&node.name));
+    reopen(&net).await;
+    empty_followers(&mut net).await;
+    assert_eq!(outcome(&net.client, call.hash).await.status, "finalized");
 }
 
 /// No block refuses it, since every builder is frozen.

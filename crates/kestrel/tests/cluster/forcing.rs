@@ -56,19 +56,19 @@ async fn stop_commits(net: &Devnet) {
     }
 }
 
-async fn lose_all_but(net: &mut Devnet, role: Role, survivor: &str) {
+pub async fn lose_all_but(net: &mut Devnet, role: Role, survivor: &str) {
     for name in names(net, role).iter().filter(|name| *name != survivor) {
         net.kill(name).await;
         fs::remove_dir_all(&net.node(name).data_dir).unwrap();
     }
 }
 
-async fn order(net: &Devnet, survivor: &str, flags: &[&str]) -> Ran {
+pub async fn order(net: &Devnet, survivor: &str, flags: &[&str]) -> Ran {
     let config = net.node(survivor).config.to_str().unwrap();
     net.force(&[&["replica", "recover", "--config", config, "--force"], flags].concat()).await
 }
 
-async fn start_group(net: &mut Devnet, role: Role) {
+pub async fn start_group(net: &mut Devnet, role: Role) {
     names(net, role).iter().for_each(|name| net.restart(name));
     net.leader(role).await;
 }

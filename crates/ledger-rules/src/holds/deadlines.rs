@@ -3,16 +3,18 @@
 //! Time passes before every command, and loses each block whose age the mark has passed. So the commit
 //! needs no check of its own.
 
+mod restored;
+
 use kestrel_machine::{ReadTables, Tables, decode, encode};
 use kestrel_protocol::{
-    Fork, Manifest, Params, Position,
+    Fork, Manifest, Params,
     deadline::{
         Cutoff, Deadlines, LONGER_LIMIT_NOTICE_MS, Limit, ShorterLimit, Spared, UnworkableLimit,
     },
     encoding::Extensible,
-    ledger::Recovery,
     terms::Timing,
 };
+pub use restored::{Grant, LostDeadlines};
 use serde::{Deserialize, Serialize};
 
 use super::{LossCause, Note};
@@ -50,30 +52,18 @@ impl DeadlineState {
     }
 }
 
-/// What a review has found of the deadlines in the history that was lost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LostDeadlines {
-    pub after: Recovery,
-    /// Where in the log the last block ends that is known to have committed.
-    pub committed_end: Position,
-    /// The highest mark that a survivor had heard, or 0.
-    pub mark_ms: u64,
-}
-
 impl Ledger {
     /// `None` on a chain that has never had a limit.
     pub fn deadlines(&self) -> Option<Deadlines> {
         let state = self.deadlines?;
         let params = &self.schedule.at(self.next_block()).params;
         let is_slow = state.recent_misses >= MISSES_FOR_WHOLE_SLACK;
-        // Until a review ends, nobody knows how far the lost history had committed.
-        let unknown = self.is_closed().then(|| self.spared_to(Position(u64::MAX)));
         Some(Deadlines {
             limit: state.limit,
             mark_ms: self.mark_ms(),
             proof_ms: params.proof_ms.1,
             grace_ms: self.slack_ms(params) / if is_slow { 1 } else { GRACES_IN_SLACK },
-            spared: unknown.or(state.spared),
+            spared: self.is_closed().then(|| self.spared_in_review()).or(state.spared),
             misses: state.misses,
             left_ms: self.time_to_miss_ms(),
         })
@@ -174,36 +164,6 @@ impl Ledger {
             }
         }
         Ok(Some(DeadlineState { limit, ..old }))
-    }
-
-    /// Whether a review's findings would change anything.
-    pub fn lacks(&self, lost: &LostDeadlines) -> bool {
-        self.deadlines_with(lost) != self.deadlines
-    }
-
-    pub(crate) fn carry_deadlines_over(&mut self, lost: &LostDeadlines, tables: &mut dyn Tables) {
-        self.deadlines_with(lost).into_iter().for_each(|it| self.store_deadlines(it, tables));
-    }
-
-    /// What had been final is spared, and what had been called expired stays behind the mark, even
-    /// if the limit itself was set in the lost history.
-    fn deadlines_with(&self, lost: &LostDeadlines) -> Option<DeadlineState> {
-        let applies =
-            self.is_closed() && self.has(Fork::Deadlines) && lost.after == self.recovery();
-        if !applies || (self.deadlines.is_none() && lost.mark_ms == 0) {
-            return self.deadlines;
-        }
-        let mut state = self.deadlines.unwrap_or_default();
-        // No block is in flight during a review.
-        state.is_in_force = true;
-        state.limit.least_mark_ms = state.limit.least_mark_ms.max(lost.mark_ms.min(self.now_ms));
-        let end = state.spared.map_or(lost.committed_end, |it| it.end.max(lost.committed_end));
-        state.spared = (end > self.head.end).then(|| self.spared_to(end));
-        Some(state)
-    }
-
-    fn spared_to(&self, end: Position) -> Spared {
-        Spared { end, before_ms: self.restores.review_began_ms.unwrap_or(u64::MAX) }
     }
 
     pub(crate) fn store_deadlines(&mut self, state: DeadlineState, tables: &mut dyn Tables) {

@@ -29,7 +29,7 @@ use kestrel_protocol::{Fork, HoldPoint, Manifest};
 
 pub use cut_back::{Bar, LossCause};
 pub(crate) use deadlines::DeadlineState;
-pub use deadlines::LostDeadlines;
+pub use deadlines::{Grant, LostDeadlines};
 pub(crate) use edit_wait::EditWait;
 pub use edit_wait::{LONGEST_EDIT_WAIT_MS, WRONG_PREDICTIONS_BEFORE_WAIT, Written};
 pub use extend::extension_size;

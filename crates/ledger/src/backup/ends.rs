@@ -14,6 +14,7 @@ use kestrel_raft::{
     Bytes, Machine,
     admin::{Entries, Origin},
 };
+use kestrel_refusals::Commit;
 use kestrel_retention::PIECE_INTERVAL;
 
 use super::{History, Snapshot, entries::Piece};
@@ -35,9 +36,9 @@ pub(crate) struct Ends {
 pub(crate) struct End {
     /// Its number and hash, and a time at which the history was running.
     pub head: Option<(u64, BlockHash, u64)>,
-    /// The number, hash and end of the last block that it has surely committed. That is the head's
-    /// parent, or a snapshot's head.
-    pub committed: Option<(u64, BlockHash, Position)>,
+    /// Blocks that it has surely committed: those that its pieces name, and the head's parent or else a
+    /// snapshot's head.
+    pub commits: Vec<Commit>,
     /// Where in the log the last block starts that it opened.
     pub opened_at: Option<Position>,
 }
@@ -64,10 +65,12 @@ impl Ends {
         let from = snapshot.map_or(0, |it| it.label.index);
         let mut pieces = Piece::after(&self.archive, history.life.lineage, from).await?;
         pieces.sort_by_key(|piece| std::cmp::Reverse(piece.last));
-        let (mut end, mut fetched) = (End::default(), Piece::fetch_each(&self.archive, pieces));
+        let commits = pieces.iter().filter_map(Piece::head).collect();
+        let (mut end, mut fetched) =
+            (End { commits, ..End::default() }, Piece::fetch_each(&self.archive, pieces));
         let opened_by_ms = history.life.last_ms.saturating_sub(SEALING_MS);
-        let mut parent = None;
-        while (end.committed.is_none() || end.opened_at.is_none())
+        let (mut parent, mut committed) = (None, None);
+        while (committed.is_none() || end.opened_at.is_none())
             && let Some((_, entries)) = fetched.try_next().await?
         {
             let Ok(entries) = entries else { continue };
@@ -78,17 +81,20 @@ impl Ends {
                 end.head.get_or_insert((header.number, hash, header.timestamp * 1000));
                 // Only a child of the head is replicated, even if it is then rejected.
                 if *parent.get_or_insert(header.parent_hash) == hash {
-                    end.committed = Some((header.number, hash, manifest.end()));
+                    let by_ms = manifest.v2().map_or(0, |it| it.end_ms);
+                    committed =
+                        Some(Commit { number: header.number, hash, end: manifest.end(), by_ms });
                 }
             }
         }
-        if let Some(snapshot) = snapshot.filter(|_| end.committed.is_none())
+        if let Some(snapshot) = snapshot.filter(|_| committed.is_none())
             && let Some(head) = self.head_in(snapshot).await?
         {
             // The snapshot may be from long after that commit, so its time says nothing of blocks.
             end.head.get_or_insert((head.number, head.hash, 0));
-            end.committed = Some((head.number, head.hash, head.end));
+            committed = Some(Commit::from(&head));
         }
+        end.commits.extend(committed);
         Ok(end)
     }
 

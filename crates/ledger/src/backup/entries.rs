@@ -1,14 +1,16 @@
 //! Pieces of the Raft log, named `entries/LINEAGE/FOLDER/AFTER-LAST-DIGEST` by the indexes that they
 //! span and by their bytes. Release 0.2.0 left out the digest. Once the leader has heard how far the
-//! log has got, the name goes on with that: `-GENERATION-RECOVERY-TIME`.
+//! log has got, the name goes on with that: `-GENERATION-RECOVERY-TIME`. It ends with the head that the
+//! leader had committed, as `-hNUMBER_END_TIME_HASH`, since entries show a commit but not its result.
 //!
 //! Two leaders' pieces may overlap, and then agree, since all their entries were committed.
 //! `starts/LINEAGE/INDEX` says where a leader meant the lineage's first piece to start.
 
 use futures::{Stream, StreamExt, stream};
 use kestrel_archive::{Archive, Error, Stamp};
-use kestrel_protocol::log::LogReach;
+use kestrel_protocol::{Position, log::LogReach};
 use kestrel_raft::admin::Entries;
+use kestrel_refusals::Commit;
 use kestrel_retention::{Lineage, Listed, seal, unseal};
 
 const FOLDER: &str = "entries";
@@ -32,7 +34,7 @@ impl Piece {
         archive: &Archive,
         of: Lineage,
         entries: Entries,
-        log: Option<LogReach>,
+        (log, head): (Option<LogReach>, Commit),
     ) -> Result<Self, Error> {
         let (after, last) = entries.span();
         let object = kestrel_net::blocking(move || seal(&entries)).await;
@@ -40,7 +42,8 @@ impl Piece {
             (last / ENTRIES_PER_FOLDER, alloy_primitives::hex::encode(&object[..16]));
         let log = log.map(|it| format!("-{}-{}-{}", it.generation, it.forced_s, it.last_ms));
         let log = log.unwrap_or_default();
-        let name = format!("{FOLDER}/{of}/{folder:014}/{after:020}-{last:020}-{digest}{log}");
+        let head = format!("-h{}_{}_{}_{:x}", head.number, head.end.0, head.by_ms, head.hash);
+        let name = format!("{FOLDER}/{of}/{folder:014}/{after:020}-{last:020}-{digest}{log}{head}");
         let bytes = object.len() as u64;
         archive.store(&name, object).await?;
         Ok(Self { name, after, last, bytes, written_us: 0 })
@@ -56,6 +59,14 @@ impl Piece {
             self.name.rsplit('/').next()?.split('-').skip(3).map(|it| it.parse().ok());
         let (generation, forced_s) = (numbers.next()??, numbers.next()??);
         Some(LogReach { generation, forced_s, last_ms: numbers.next()?? })
+    }
+
+    /// The last block that had committed when it was stored. Earlier releases do not say.
+    pub fn head(&self) -> Option<Commit> {
+        let parts = Vec::from_iter(self.name.rsplit_once("-h")?.1.split('_'));
+        let [number, end, by_ms, hash] = parts.try_into().ok()?;
+        let (number, end) = (number.parse().ok()?, Position(end.parse().ok()?));
+        Some(Commit { number, end, by_ms: by_ms.parse().ok()?, hash: hash.parse().ok()? })
     }
 
     pub async fn fetch(&self, archive: &Archive) -> Result<Entries, Error> {

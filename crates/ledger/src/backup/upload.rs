@@ -11,6 +11,7 @@ use kestrel_protocol::{
     log::{GetLogReach, LogReach},
 };
 use kestrel_raft::{Replica, admin::Origin, runs::Run};
+use kestrel_refusals::Commit;
 use kestrel_retention::{
     ASK_LIMIT, Lineage, Listener, PIECE_INTERVAL, Watch, problem, while_leading,
 };
@@ -252,15 +253,18 @@ impl BackingUp {
             Some(known) => Some(known),
             None => Stored::find(archive, replica, lineage).await?,
         };
-        let (applied, recovery) =
-            (replica.applied().borrow().index, replica.read(|it, _| it.recovery()));
+        let applied = replica.applied().borrow().index;
+        let heartbeat = replica.read(|ledger, _| ledger.heartbeat());
         // What was found, and those entries, are of two lineages if another has begun meanwhile.
         if lineage_of(replica) != lineage {
             return Ok(());
         }
         let Some(found) = found else {
             tracing::error!("the archive has entries that the ledger has lost; closing for review");
-            return Ok(replica.propose(Command::HeadLost(recovery).into()).await.map(drop)?);
+            return Ok(replica
+                .propose(Command::HeadLost(heartbeat.recovery()).into())
+                .await
+                .map(drop)?);
         };
         let stored = stored.insert(found);
         if std::mem::take(&mut shared.lock().is_broken) {
@@ -272,8 +276,8 @@ impl BackingUp {
         while stored.last < applied {
             match replica.entries_after(stored.last, PIECE_BYTES).await {
                 Some(entries) => {
-                    let log = self.log_reach.last_word();
-                    let piece = Piece::store(archive, lineage, entries, log).await?;
+                    let reach = (self.log_reach.last_word(), Commit::from(&heartbeat));
+                    let piece = Piece::store(archive, lineage, entries, reach).await?;
                     (stored.last, stored.entry_bytes) =
                         (piece.last, stored.entry_bytes + piece.bytes.max(LEAST_PIECE_BYTES));
                 }

@@ -8,7 +8,7 @@ use std::{
 use futures::{StreamExt, future::OptionFuture, stream};
 use kestrel_net::{Net, blocking};
 use kestrel_protocol::{
-    Amendment, Fork, Role, TxHash,
+    Amendment, BlockHash, Fork, Role, TxHash,
     ledger::Recovery,
     undone::{FenceExpiries, Findings, Gap, KeepRefused, ReadStoredRefusals, as_reverted},
 };
@@ -19,9 +19,9 @@ use parking_lot::Mutex;
 use super::{
     chain::Chain,
     stores::{Entries, Stores},
-    survivors::Survivors,
+    survivors::{Survivors, last_mark_ms},
 };
-use crate::rules::{Command, Ledger, LostDeadlines, read_kept_refusals};
+use crate::rules::{Command, Grant, Ledger, read_kept_refusals};
 
 const FETCHES_AT_ONCE: usize = 8;
 /// A reply names no more gaps than this.
@@ -42,12 +42,15 @@ pub(super) struct Search<'a> {
 }
 
 /// The hashes to add to the list.
+#[derive(Default)]
 struct News {
     /// Those that are on it already, or that a committed block has listed. They take no room.
     known: HashSet<TxHash>,
     room: usize,
     hashes: BTreeSet<TxHash>,
     has_overflowed: bool,
+    /// The undone blocks of which every hash is on the list, or among `hashes`.
+    whole_blocks: HashSet<BlockHash>,
     /// The rules cannot tell a revert from a refusal, and nor can a search. So each hash is listed as both.
     lists_both: bool,
 }
@@ -69,7 +72,8 @@ impl<'a> Search<'a> {
         Self { sources, review, evidence: Arc::default(), survivors: Survivors::default() }
     }
 
-    pub async fn run(&mut self) -> anyhow::Result<Findings> {
+    /// It also gives what the review would end with, if it ended now.
+    pub async fn run(&mut self) -> anyhow::Result<(Findings, Grant)> {
         let Sources { net, replica, .. } = self.sources;
         let reported = replica.read(|ledger, _| ledger.log_forced_s());
         let (chain, unread) = self.read_sources(reported.unwrap_or(0)).await?;
@@ -82,15 +86,16 @@ impl<'a> Search<'a> {
             (news, gaps, last) = self.collect(&chain).await;
             news.extend(reported);
         }
-        self.carry_deadlines_over(&chain).await?;
         // If the log has yet to report, what it has lost is listed when it does.
         let log_forced_s = replica.read(|ledger, _| ledger.log_forced_s());
         gaps.extend(self.fetch_all(self.expiries(&chain, log_forced_s), &mut news).await);
         gaps.drain(..gaps.len().saturating_sub(MOST_GAPS));
+        let whole_blocks = std::mem::take(&mut news.whole_blocks);
         gaps.extend(unread.into_iter().chain(self.list(news).await?));
+        let (grant, granted) = self.grant(&chain, whole_blocks).await;
         let listed = replica.read(|ledger, _| ledger.lost_refusal_count()) as u64;
         let lost_fee_account = self.survivors.lost_fee_account(&chain);
-        Ok(Findings { listed, gaps, last, lost_fee_account })
+        Ok((Findings { listed, gaps, last, lost_fee_account, granted }, grant))
     }
 
     /// Lists only what had expired, and may be missing from the log's history `log_forced_s`. More than
@@ -141,11 +146,15 @@ impl<'a> Search<'a> {
         Ok((chain, self.unread_sources(archived.and_then(Result::err))))
     }
 
-    fn expiries(&self, chain: &Chain, log_forced_s: Option<u64>) -> Vec<(Block, bool)> {
+    fn expiries(
+        &self,
+        chain: &Chain,
+        log_forced_s: Option<u64>,
+    ) -> Vec<(Option<BlockHash>, Block)> {
         let (evidence, at_head) = (self.evidence.lock(), chain.head_log_forced_s);
         let lost = evidence.lost_expiries((chain, self.review), at_head, log_forced_s).into_iter();
         let own = lost.filter(|(it, _)| it.history == self.review || chain.has_lost(it.history));
-        own.map(|(_, hashes)| (hashes.clone(), false)).collect()
+        own.map(|(_, hashes)| (None, hashes.clone())).collect()
     }
 
     async fn list(&self, news: News) -> anyhow::Result<Option<Gap>> {
@@ -167,16 +176,34 @@ impl<'a> Search<'a> {
         Ok(news.has_overflowed.then_some(Gap::Overflow))
     }
 
-    async fn carry_deadlines_over(&self, chain: &Chain) -> anyhow::Result<()> {
-        let (evidence, chain) = (self.evidence.clone(), chain.clone());
-        let end = move || evidence.lock().last_committed(&chain).map(|it| it.end);
-        let committed_end = blocking(end).await.unwrap_or_default();
-        let mark_ms = self.survivors.mark_ms();
-        let lost = LostDeadlines { after: self.review, committed_end, mark_ms };
-        if self.sources.replica.read(|ledger, _| ledger.lacks(&lost)) {
-            self.sources.replica.propose(Command::CarryDeadlinesOver(lost.into()).into()).await?;
+    /// It also gives [`Findings::granted`].
+    async fn grant(&self, chain: &Chain, whole_blocks: HashSet<BlockHash>) -> (Grant, Option<u64>) {
+        let own_mark_ms = last_mark_ms(self.sources.replica.read(|ledger, _| ledger.deadlines()));
+        let had_deadlines =
+            own_mark_ms.max(self.survivors.last_mark_ms()) > chain.head().timestamp_s * 1000;
+        let nothing = Grant { after: self.review, had_deadlines, ..Grant::default() };
+        if !self.sources.replica.read(|ledger, _| ledger.needs_fence(&nothing)) {
+            return (nothing, None);
         }
-        Ok(())
+        let (evidence, own) = (self.evidence.clone(), chain.clone());
+        let find = move || {
+            let evidence = evidence.lock();
+            let last = evidence.last_granted(&own, |hash| whole_blocks.contains(hash));
+            last.map(|(commit, block)| (commit, block.clone()))
+        };
+        if let Some((commit, block)) = blocking(find).await {
+            let (hashes, is_whole) = fetch(&block, &self.entries()).await;
+            let postponed = BTreeSet::from_iter(hashes.postponed);
+            if is_whole && postponed.len() <= self.news().await.room {
+                let grant = Grant { spared: Some(commit.spared()), postponed, ..nothing };
+                return (grant, Some(commit.number));
+            }
+        }
+        (nothing, Some(chain.head().number))
+    }
+
+    fn entries(&self) -> Entries {
+        self.sources.stores.as_ref().map(Stores::begin_fetching).unwrap_or_default()
     }
 
     /// An entry may be only in the archive, or only in one journal.
@@ -191,30 +218,19 @@ impl<'a> Search<'a> {
         let room = Amendment::MAX_REFUSED - replica.read(|ledger, _| ledger.lost_refusal_count());
         let lists_both = !replica.read(|ledger, _| ledger.has(Fork::RevertsAreKept));
         let known = blocking(move || read_kept_refusals(&replica.view()).collect()).await;
-        News { known, room, hashes: BTreeSet::new(), has_overflowed: false, lists_both }
+        News { known, room, lists_both, ..News::default() }
     }
 
     /// The newest blocks' refusals get the room first. It also gives [`Findings::last`].
     async fn collect(&self, chain: &Chain) -> (News, Vec<Gap>, (u64, u64)) {
         let (evidence, chain) = (self.evidence.clone(), chain.clone());
-        let has_deadlines = self.survivors.mark_ms() > 0
-            || self.sources.replica.read(|ledger, _| ledger.deadlines().is_some());
         let (blocks, mut gaps, last) = blocking(move || {
             let evidence = evidence.lock();
             let undone = evidence.undone(&chain);
             let (newest, head) = (undone.blocks.first(), chain.head());
             let last = newest.map(|(_, it)| (it.number, it.timestamp_s));
-            let spared =
-                evidence.last_committed(&chain).filter(|_| has_deadlines).map(|it| it.hash);
-            let blocks = undone.blocks.into_iter().map(|(hash, it)| (it, Some(hash) == spared));
-            let refusing = blocks.filter(|(it, is_last)| {
-                *is_last || !it.refused.is_empty() || !it.objects.is_empty()
-            });
-            (
-                Vec::from_iter(refusing.map(|(block, is_last)| (block.clone(), is_last))),
-                undone.gaps,
-                last.unwrap_or((head.number, head.timestamp_s)),
-            )
+            let blocks = undone.blocks.into_iter().map(|(hash, it)| (Some(hash), it.clone()));
+            (Vec::from_iter(blocks), undone.gaps, last.unwrap_or((head.number, head.timestamp_s)))
         })
         .await;
         let mut news = self.news().await;
@@ -222,17 +238,25 @@ impl<'a> Search<'a> {
         (news, gaps, last)
     }
 
-    /// Each block comes with whether it is the last that committed.
-    async fn fetch_all(&self, blocks: Vec<(Block, bool)>, news: &mut News) -> Vec<Gap> {
-        let entries = self.sources.stores.as_ref().map(Stores::begin_fetching).unwrap_or_default();
-        let fetches =
-            Vec::from_iter(blocks.into_iter().map(|(it, is_last)| fetch(it, is_last, &entries)));
-        let (mut gaps, mut fetched) = (Vec::new(), stream::iter(fetches).buffered(FETCHES_AT_ONCE));
+    /// Each block comes with its hash, unless it stands for expiries.
+    async fn fetch_all(
+        &self,
+        blocks: Vec<(Option<BlockHash>, Block)>,
+        news: &mut News,
+    ) -> Vec<Gap> {
+        let entries = &self.entries();
+        let fetches = blocks.iter().map(|(_, block)| fetch(block, entries));
+        let fetched = stream::iter(Vec::from_iter(fetches)).buffered(FETCHES_AT_ONCE);
+        let (mut gaps, mut fetched) = (Vec::new(), fetched.zip(stream::iter(&blocks)));
         while !news.has_overflowed
-            && let Some((hashes, gap)) = fetched.next().await
+            && let Some(((hashes, is_whole), (hash, block))) = fetched.next().await
         {
-            news.extend(hashes);
-            gaps.extend(gap);
+            news.extend(hashes.refused);
+            if !is_whole && !block.is_stored {
+                gaps.push(Gap::Blocks(block.number..=block.number));
+            } else if !news.has_overflowed {
+                news.whole_blocks.extend(hash);
+            }
         }
         gaps
     }
@@ -243,23 +267,25 @@ fn last_block_of(gap: &Gap) -> u64 {
     if let Gap::Blocks(blocks) = gap { *blocks.end() } else { u64::MAX }
 }
 
-/// All the hashes that can be read, the newest expiries first, and a gap if some cannot. What the last
-/// committed block had postponed counts as refused.
-async fn fetch(block: Block, is_last: bool, entries: &Entries) -> (Vec<TxHash>, Option<Gap>) {
-    let (mut hashes, mut is_whole) = (Vec::from_iter(block.refused), true);
-    hashes.extend(block.expired.into_iter().rev());
-    hashes.extend(block.postponed.into_iter().filter(|_| is_last));
-    for object in block.objects {
-        let fetched = entries.fetch(&object).await;
+struct Hashes {
+    /// The newest expiries come first.
+    refused: Vec<TxHash>,
+    postponed: Vec<TxHash>,
+}
+
+/// Those that can be read, and whether that is all of them.
+async fn fetch(block: &Block, entries: &Entries) -> (Hashes, bool) {
+    let refused = block.refused.iter().chain(block.expired.iter().rev()).copied().collect();
+    let postponed = block.postponed.iter().copied().collect();
+    let (mut hashes, mut is_whole) = (Hashes { refused, postponed }, true);
+    for object in &block.objects {
+        let fetched = entries.fetch(object).await;
         is_whole &= fetched.is_some();
         let (refused, postponed) = split(fetched.as_deref().unwrap_or_default());
-        hashes.extend(refused.iter().rev().chain(postponed.iter().filter(|_| is_last)));
+        hashes.refused.extend(refused.iter().rev());
+        hashes.postponed.extend(postponed);
     }
-    (
-        hashes,
-        (!is_whole && (is_last || !block.is_stored))
-            .then_some(Gap::Blocks(block.number..=block.number)),
-    )
+    (hashes, is_whole)
 }
 
 #[cfg(test)]
@@ -270,9 +296,7 @@ mod tests {
     fn hashes_that_are_listed_already_take_no_room_and_cause_no_overflow() {
         let hashes = |bytes: &[u8]| Vec::from_iter(bytes.iter().map(|it| TxHash::repeat_byte(*it)));
         let known = hashes(&[1, 2, 3]).into_iter().collect();
-        let (room, lists_both) = (2, false);
-        let mut news =
-            News { known, room, hashes: BTreeSet::new(), has_overflowed: false, lists_both };
+        let mut news = News { known, room: 2, ..News::default() };
         news.extend(hashes(&[1, 2, 9, 3, 8, 9]));
         assert!(!news.has_overflowed);
         news.extend(hashes(&[4]));
@@ -282,8 +306,7 @@ mod tests {
 
     #[test]
     fn under_version_5_a_revert_is_listed_as_a_refusal() {
-        let (known, hashes) = Default::default();
-        let mut news = News { known, room: 2, hashes, has_overflowed: false, lists_both: true };
+        let mut news = News { room: 2, lists_both: true, ..News::default() };
         news.extend(vec![as_reverted(TxHash::repeat_byte(1))]);
         assert!(news.hashes.contains(&TxHash::repeat_byte(1)));
     }

@@ -9,7 +9,7 @@ use kestrel_node::{Node, archive::folder_of};
 use kestrel_protocol::{Role, TxHash};
 use kestrel_raft::admin::Origin;
 use kestrel_refusals::{
-    Commit, Evidence, Restored,
+    Evidence, Restored,
     archived::{self, Object},
 };
 use parking_lot::Mutex;
@@ -124,10 +124,8 @@ async fn read_ends(ends: &Ends, chain: &Chain, evidence: &Mutex<Evidence>) -> an
         let mut evidence = evidence.lock();
         if let Some((number, hash, time_ms)) = end.head {
             evidence.add_archived_head(history, number, hash, time_ms);
-            if let Some((number, hash, end)) = end.committed {
-                evidence.add_commit(Commit { end, number, hash, history, time_ms });
-            }
         }
+        end.commits.into_iter().for_each(|commit| evidence.add_commit(history, commit));
         end.opened_at.into_iter().for_each(|position| evidence.add_opening(history, position));
     }
     Ok(())

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use kestrel_net::{CallError, Net, blocking};
 use kestrel_protocol::{
     Role, TxHash,
-    ledger::Heartbeat,
+    deadline::Deadlines,
     undone::{
         FenceExpiries, GetLastHeads, GetSignedHeads, LastHead, ReadJournal, ReadStoredRefusals,
     },
@@ -37,9 +37,14 @@ struct Survivor {
     journal_began_ms: Option<u64>,
     is_fenced: bool,
     has_answered: bool,
-    mark_ms: u64,
+    last_mark_ms: u64,
     /// The last other account for fees that it heard of, and when.
     fees: Option<(u64, Address)>,
+}
+
+/// How far these deadlines' mark can ever get. It stops soon after they are turned off.
+pub(super) fn last_mark_ms(deadlines: Option<Deadlines>) -> u64 {
+    deadlines.map_or(0, |it| it.limit.mark_at(u64::MAX))
 }
 
 impl Survivors {
@@ -76,9 +81,9 @@ impl Survivors {
         self.0.get(name).is_some_and(|it| it.has_journal_from(time_s))
     }
 
-    /// Wallets may have been told that whatever was accepted before this has expired.
-    pub fn mark_ms(&self) -> u64 {
-        self.0.values().map(|it| it.mark_ms).max().unwrap_or(0)
+    /// The highest [`last_mark_ms`] of the lost histories.
+    pub fn last_mark_ms(&self) -> u64 {
+        self.0.values().map(|it| it.last_mark_ms).max().unwrap_or(0)
     }
 
     pub fn lost_fee_account(&self, chain: &Chain) -> Option<Address> {
@@ -140,12 +145,10 @@ impl Survivor {
             Vec::from_iter(signed.filter_map(|it| own.authenticate(it)))
         };
         for heartbeat in blocking(authenticate).await {
-            let Heartbeat { end, number, hash, time_ms, deadlines, .. } = heartbeat;
-            let history = heartbeat.recovery();
-            let fees = heartbeat.terms.and_then(|it| Some((time_ms, it.fee_account?)));
+            let fees = heartbeat.terms.and_then(|it| Some((heartbeat.time_ms, it.fee_account?)));
             self.fees = self.fees.max(fees.filter(|it| chain.has_revived_fees(*it)));
-            evidence.lock().add_commit(Commit { end, number, hash, history, time_ms });
-            self.mark_ms = self.mark_ms.max(deadlines.and_then(|it| it.mark_ms).unwrap_or(0));
+            evidence.lock().add_commit(heartbeat.recovery(), Commit::from(&heartbeat));
+            self.last_mark_ms = self.last_mark_ms.max(last_mark_ms(heartbeat.deadlines));
         }
         // The operator may have put back the folder that it had moved aside.
         if !self.has_journal_from(chain.head().timestamp_s) {

@@ -17,6 +17,7 @@ mod edit_wait;
 mod edits;
 mod estimates;
 mod feeds;
+mod granting;
 mod group;
 mod hold_time;
 mod holds;

@@ -18,7 +18,16 @@ pub async fn reopen(group: &Group, review: Recovery) {
     let ledger = group.cluster.client("operator", Role::Operator).group(Role::Ledger);
     let newest_keys = Vec::from_iter(crate::blocks::genesis().confirmers);
     ledger
-        .call(&EndReview { review, is_devnet: false, newest_keys, lost_fee_account: None }, TIMEOUT)
+        .call(
+            &EndReview {
+                review,
+                is_devnet: false,
+                newest_keys,
+                lost_fee_account: None,
+                granted: None,
+            },
+            TIMEOUT,
+        )
         .await
         .unwrap();
 }
@@ -33,6 +42,7 @@ async fn reopen_without_archive(group: &Group, review: Recovery) {
                 is_devnet: false,
                 newest_keys: Vec::new(),
                 lost_fee_account: None,
+                granted: None,
             },
             TIMEOUT,
         )

@@ -4,7 +4,7 @@ use super::*;
 use crate::testing::{entry, hash, history};
 
 /// A chain that has the blocks of branch 0 up to this one. It is history 8, and has dealt with history 9.
-struct RestoredTo(u64);
+pub(super) struct RestoredTo(pub u64);
 
 impl Restored for RestoredTo {
     fn head(&self) -> BlockLink {
@@ -25,20 +25,20 @@ impl Restored for RestoredTo {
 }
 
 /// A block of `branch` whose parent is on branch `from`. It refuses a hash that names its branch.
-fn fork(from: u8, branch: u8, number: u64, generation: u64, epoch: u64) -> Entry {
+pub(super) fn fork(from: u8, branch: u8, number: u64, generation: u64, epoch: u64) -> Entry {
     let mut entry = entry(branch, number, &[branch]);
     entry.sealed.block.parent = hash(from, number - 1);
     (entry.sealed.history, entry.sealed.epoch) = (history(generation), epoch);
     entry
 }
 
-fn evidence(entries: impl IntoIterator<Item = Entry>) -> Evidence {
+pub(super) fn evidence(entries: impl IntoIterator<Item = Entry>) -> Evidence {
     let mut evidence = Evidence::default();
     entries.into_iter().for_each(|entry| evidence.add_entry(entry));
     evidence
 }
 
-fn first_branch(numbers: impl IntoIterator<Item = u64>) -> impl Iterator<Item = Entry> {
+pub(super) fn first_branch(numbers: impl IntoIterator<Item = u64>) -> impl Iterator<Item = Entry> {
     numbers.into_iter().map(|number| entry(0, number, &[0]))
 }
 
@@ -223,35 +223,6 @@ fn with_its_head_known_a_history_gives_all_its_final_blocks_and_no_rival_or_else
         }
         assert!(loss > 0.0 || gaps.is_empty(), "seed {seed}");
     }
-}
-
-fn commit(generation: u64, number: u64) -> Commit {
-    let (end, hash, history) = (Position(number), hash(0, number), history(generation));
-    Commit { end, number, hash, history, time_ms: 1 }
-}
-
-#[test]
-fn only_harrowgates_own_word_spares_a_block_its_deadline() {
-    let mut found = evidence(first_branch(1..=9));
-    let end = |found: &Evidence| found.last_committed(&RestoredTo(2)).map(|it| it.end.0);
-    found.add_head(history(0), 9, hash(0, 9), 1);
-    found.add_stored(entry(0, 7, &[]).sealed.block, Vec::new());
-    // Harrowgate may have gone on to reject this one.
-    found.add_archived_head(history(0), 5, hash(0, 5), 1);
-    // The chain has one, and a history that an earlier review dealt with had another.
-    found.add_commit(commit(0, 2));
-    found.add_commit(commit(9, 8));
-    assert_eq!(end(&found), None);
-    found.add_commit(commit(0, 6));
-    found.add_commit(commit(0, 4));
-    assert_eq!(end(&found), Some(6));
-    let mut longer = entry(0, 6, &[]);
-    longer.sealed.block.end = Position(99);
-    found.add_entry(longer);
-    assert_eq!(end(&found), Some(6));
-    // Only an entry says what a block has postponed.
-    found.add_commit(commit(0, 10));
-    assert_eq!(end(&found), Some(6));
 }
 
 #[test]

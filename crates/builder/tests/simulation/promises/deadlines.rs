@@ -21,6 +21,10 @@ pub struct Deadlines {
     is_in_force: bool,
     /// What had committed before a restore, and so has no deadline.
     pub spared_to: Position,
+    /// When the last review ended. All else from before then has expired.
+    pub fence_ms: u64,
+    /// What the blocks that a restore has undone had refused for good.
+    pub refused_before: BTreeSet<TxHash>,
     /// Each hash's first true record.
     first: BTreeMap<TxHash, (Position, u64)>,
     /// The earliest `finalBy` that each wallet has heard.
@@ -88,7 +92,7 @@ impl Deadlines {
         assert_eq!(cutoff.is_some(), !self.limits.is_empty(), "P13: a block has the wrong opening");
         let Some(Cutoff { before_ms, .. }) = cutoff else { return };
         assert!(!self.is_late(before_ms, now_ms), "P13: a block may include what has expired");
-        let earliest_ms = end_ms.max(now_ms) - params.block_interval_ms;
+        let earliest_ms = (end_ms.max(now_ms) - params.block_interval_ms).max(self.fence_ms);
         assert!(before_ms <= earliest_ms, "P13: a cut-off expires what has time");
     }
 
@@ -125,6 +129,7 @@ impl Deadlines {
         for tx in &block.txs {
             let (position, accepted_ms) = self.first[&tx.hash];
             assert!(!self.called_expired.contains_key(&tx.hash), "P13: final after `expired`");
+            assert!(!self.refused_before.contains(&tx.hash), "P13: final after a final refusal");
             let told_ms = self.final_by_ms.get(&tx.hash).copied().unwrap_or(u64::MAX);
             let is_in_time = now_ms <= told_ms && !self.is_late(accepted_ms, now_ms);
             assert!(is_in_time || position < self.spared_to, "P13: final after its deadline");

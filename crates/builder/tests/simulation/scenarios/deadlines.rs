@@ -243,7 +243,7 @@ fn a_call_that_the_last_lost_block_had_deferred_stays_expired_after_a_restore() 
     lost.run_idle(10_000);
     assert!(lost.promises.list.deadlines.called_expired.contains_key(&call.hash));
 
-    restored.restore_after(&mut lost);
+    restored.restore_after(&mut lost, 0.0);
     restored.drain();
     assert_eq!(outcome(&restored, &call), Err(Reason::RefusedBefore));
 }

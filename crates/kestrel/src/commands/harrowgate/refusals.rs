@@ -2,7 +2,6 @@
 
 use std::time::{Duration, Instant};
 
-use alloy_primitives::Address;
 use anstream::{eprintln, println};
 use kestrel_net::Net;
 use kestrel_node::Node;
@@ -99,27 +98,28 @@ pub async fn check_expiries(net: &Net, consent: Consent) -> anyhow::Result<Expir
 }
 
 /// Has Harrowgate list what the undone blocks refused. It fails if that list may be incomplete in a way
-/// that the operator has not accepted. It returns [`Findings::lost_fee_account`].
-pub async fn check(
-    net: &Net,
-    review: Recovery,
-    consent: Consent,
-) -> anyhow::Result<Option<Address>> {
+/// that the operator has not accepted. It returns the last search's findings.
+pub async fn check(net: &Net, review: Recovery, consent: Consent) -> anyhow::Result<Findings> {
     let may_go_on = consent.accepts_gaps(review);
-    let (started, mut fees) = (Instant::now(), None);
+    let (started, mut findings) = (Instant::now(), Findings::default());
     let problems = loop {
-        let Findings { listed, gaps, last, lost_fee_account } =
-            match search(net, review, started).await {
-                Ok(Some(findings)) => findings,
-                Ok(None) => return Ok(None),
-                Err(error) => {
-                    break vec![format!("Harrowgate's leader cannot search for them ({error})")];
-                }
-            };
-        fees = lost_fee_account;
+        findings = match search(net, review, started).await {
+            Ok(Some(findings)) => findings,
+            Ok(None) => return Ok(findings),
+            Err(error) => {
+                break vec![format!("Harrowgate's leader cannot search for them ({error})")];
+            }
+        };
+        let Findings { listed, ref gaps, last, granted, .. } = findings;
         if gaps.is_empty() || may_go_on || started.elapsed() >= STARTING_WAIT {
             if listed > 0 {
                 println!("Refusals and reverts of undone blocks that are kept: {listed}.");
+            }
+            if let Some(number) = granted {
+                println!(
+                    "Payments up to block {number} stand or run again. No later block has a whole record \
+                     and a proof of its commit, so every later payment expires, even one that was final."
+                );
             }
             if gaps.is_empty() && !may_go_on && !consent.confirm_end {
                 anyhow::bail!(unproven_end(last));
@@ -129,7 +129,7 @@ pub async fn check(
         sleep(POLL).await;
     };
     if problems.is_empty() {
-        return Ok(fees);
+        return Ok(findings);
     }
     let problems = format!("some refusals may be lost:\n- {}\n{DANGER}", problems.join("\n- "));
     anyhow::ensure!(
@@ -139,7 +139,7 @@ pub async fn check(
          have the banks revoke and reduce again, and give --accept-lost-refusals"
     );
     eprintln!("warning: {problems}.");
-    Ok(fees)
+    Ok(findings)
 }
 
 /// Any nodes that survive may have been cut off, and left out, while the others went on. So no node can

@@ -11,6 +11,7 @@ use kestrel_protocol::{
     ledger::{
         EndReview, GetAbsentees, GetConfirmers, GetHead, GetReview, ReclaimToken, SkipLostHistory,
     },
+    undone::Findings,
 };
 
 use super::refusals::{self, Expiries};
@@ -51,7 +52,8 @@ pub async fn reopen(
     if refusals::check_expiries(&net, consent).await? == Expiries::AwaitTheLog {
         eprintln!("warning: Harrowgate may reopen, but {AWAITS_LOG}.");
     }
-    let lost_fee_account = refusals::check(&net, recovery, consent).await?;
+    let Findings { lost_fee_account, granted, .. } =
+        refusals::check(&net, recovery, consent).await?;
     if without_archive {
         ledger.call(&SkipLostHistory(recovery), CALL_LIMIT).await?;
     } else {
@@ -60,7 +62,7 @@ pub async fn reopen(
     let is_devnet = crate::devnet::is_devnet(cluster);
     let has_one_officer = kestrel_net::files::read_genesis(&cluster.genesis)?.single_officer;
     let newest_keys = if has_one_officer { Vec::new() } else { newest_keys(&net).await? };
-    let end = EndReview { review: recovery, is_devnet, newest_keys, lost_fee_account };
+    let end = EndReview { review: recovery, is_devnet, newest_keys, lost_fee_account, granted };
     ledger.call(&end, CALL_LIMIT).await?;
     anyhow::ensure!(ledger.call(&GetReview, CALL_LIMIT).await?.is_none(), unreviewed);
     println!("Harrowgate is open, in generation {}.", recovery.generation);

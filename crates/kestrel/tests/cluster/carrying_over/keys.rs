@@ -131,8 +131,13 @@ async fn reopen_refuses_while_no_verifier_of_a_participant_shows_its_key() {
     let (ledger, limit) =
         (cluster.operator_net().unwrap().group(Role::Ledger), Duration::from_secs(30));
     let review = ledger.call(&GetReview, limit).await.unwrap().unwrap().0;
-    let end =
-        EndReview { review, is_devnet: true, newest_keys: Vec::new(), lost_fee_account: None };
+    let end = EndReview {
+        review,
+        is_devnet: true,
+        newest_keys: Vec::new(),
+        lost_fee_account: None,
+        granted: None,
+    };
     let refusal = ledger.call(&end, limit).await.unwrap_err();
     assert!(refusal.to_string().contains("no verifier"), "{refusal}");
     others.nodes = cluster.of_role(Role::Verifier).cloned().collect();
