@@ -20,7 +20,7 @@
 //!
 //! A node can also call a transaction expired that no block has refused yet. Only its record's
 //! timestamp then keeps it from running, so it could be sent again if the log lost that. Such hashes get
-//! an entry too, with an [`Expiry`] in place of a block, which is stored before any of them is shown.
+//! an entry too, with an [`Expiry`] in place of a block, which a store has before any of them is shown.
 //!
 //! # Crash recovery
 //!

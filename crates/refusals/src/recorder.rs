@@ -62,6 +62,8 @@ struct State {
 struct Backlog {
     entries: BTreeMap<u64, Arc<Entry>>,
     bytes: usize,
+    /// An entry with a lower number may have been given up.
+    whole_from: u64,
 }
 
 impl Backlog {
@@ -84,6 +86,7 @@ impl State {
                 && let Some(oldest) = backlog.oldest().filter(|it| *it < self.journaled_below)
             {
                 backlog.remove(oldest);
+                backlog.whole_from = backlog.whole_from.max(oldest + 1);
             }
         }
     }
@@ -157,6 +160,13 @@ impl Recorder {
         self.to_write.send(Frame { number, archived_below, entry }).ok();
         self.shared.has_more_to_upload.send_replace(());
         Ticket(number)
+    }
+
+    /// Whether a store has that entry. With no archive, the journal has to do.
+    pub fn is_archived(&self, Ticket(number): Ticket) -> bool {
+        let state = self.shared.state.lock();
+        let has_it = |it: &Backlog| number >= it.whole_from && !it.entries.contains_key(&number);
+        state.backlogs.iter().any(has_it) || (state.backlogs.is_empty() && state.is_stored(number))
     }
 
     /// Blocks until that entry would outlast this process and its machine's power.
@@ -284,6 +294,21 @@ mod tests {
             tokio::spawn(work);
             until_archived(&places.stores[away], 20).await;
         }
+    }
+
+    #[tokio::test]
+    async fn an_entry_that_a_long_outage_has_pushed_out_is_not_called_archived() {
+        let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::default());
+        memory.set_faults(|_, _| Some(Fault::Away));
+        let (recorder, _work) =
+            Recorder::open(dir.path().into(), Some(memory.archive("a"))).unwrap();
+        let first = recorder.record(entry(0, 1, &[1]));
+        recorder.wait_until_stored(first).unwrap();
+        assert!(!recorder.is_archived(first));
+        recorder.record(entry(0, 2, &vec![2; journal::MOST_BYTES as usize / 32]));
+        assert!(
+            recorder.shared.state.lock().longest_backlog() == 1 && !recorder.is_archived(first)
+        );
     }
 
     #[tokio::test]

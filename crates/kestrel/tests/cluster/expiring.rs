@@ -634,6 +634,39 @@ async fn an_rpc_node_that_lags_calls_nothing_expired_once_harrowgate_has_read_it
     assert!(!matches!(&answer, Ok(Ok(it)) if it["status"] == "expired"), "{answer:?}");
 }
 
+/// A recovery of the log could not tell that the node had been removed, or put on an old disk.
+#[tokio::test]
+async fn an_expiry_shows_only_once_the_archive_has_it_and_nothing_else_waits_for_that() {
+    let net = Devnet::start(&["--settle-within", WITHIN, "--faults"]).await;
+    pay_in_time(&net).await;
+    signal_all(&net, Role::Builder, Signal::SIGSTOP);
+    let [archive, away] = ["archive", "away"].map(|it| net.home().join(".kestrel").join(it));
+    fs::rename(&archive, &away).unwrap();
+    let stuck = Fault::StuckSync { only: Syncs::of(journal::FOLDER) };
+    set_fault(&net, "rpc-2", Some(stuck)).await;
+    let txs = [0, 1].map(|wallet| Wallet::new(wallet).pay(0, NEVER_PAID, 1));
+    for (tx, is_first) in txs.iter().zip([true, false]) {
+        append(&net.acting_as("rpc-2"), std::slice::from_ref(tx)).await;
+        // Only a node that goes on publishing can give a pending nonce that counts it.
+        let pending = json!([tx.sender, "pending"]);
+        let is_counted = async || {
+            let count = ask(&net, "rpc-2", "eth_getTransactionCount", pending.clone()).await;
+            count.ok().filter(|it| *it == "0x1")
+        };
+        eventually("the pending nonce", is_counted).await;
+        let late_ms = harrowgates_time_ms(&net).await + 2 * WITHIN_MS;
+        let is_late =
+            async || (!is_first || harrowgates_time_ms(&net).await > late_ms).then_some(());
+        eventually("the deadline pass", is_late).await;
+    }
+    assert_ne!(status(&net, "rpc-1", txs[0].hash).await["status"], "expired");
+
+    fs::rename(away, archive).unwrap();
+    for (tx, node) in txs.iter().zip(["rpc-1", "rpc-2"]) {
+        until_status(&net, node, tx.hash, "expired").await;
+    }
+}
+
 #[tokio::test]
 async fn what_had_expired_stays_so_when_a_restore_has_lost_its_record() {
     let mut net = Devnet::start(&["--settle-within", WITHIN]).await;

@@ -64,20 +64,19 @@ impl Refusals {
         self.in_flight.remove(&block);
     }
 
-    /// Blocks until these transactions may be shown as expired. It returns false if they may not, since
-    /// Harrowgate may have gathered the records of that history without this one.
-    pub(super) fn before_expired(
-        &self,
-        expiry @ Expiry { history, log_forced_s, .. }: Expiry,
-        refused: Vec<TxHash>,
-    ) -> Result<bool, Stopped> {
-        let is_open = || *self.fence.lock() <= Some(FenceExpiries { history, log_forced_s });
-        if !refused.is_empty() && is_open() {
-            let ticket = self.recorder.record(Entry { sealed: expiry.into(), refused });
-            self.recorder.wait_until_stored(ticket)?;
-        }
-        // A fence that comes after this is followed by a read that finds the entry.
-        Ok(is_open())
+    /// It records nothing if there is nothing to show.
+    pub(super) fn on_expired(&self, expiry: Expiry, refused: Vec<TxHash>) -> Option<Ticket> {
+        let is_due = !refused.is_empty() && !self.is_fenced(expiry);
+        is_due.then(|| self.recorder.record(Entry { sealed: expiry.into(), refused }))
+    }
+
+    pub(super) fn is_archived(&self, ticket: Ticket) -> bool {
+        self.recorder.is_archived(ticket)
+    }
+
+    /// Whether Harrowgate may have gathered the records of that history already. It then stays so.
+    pub(super) fn is_fenced(&self, Expiry { history, log_forced_s, .. }: Expiry) -> bool {
+        *self.fence.lock() > Some(FenceExpiries { history, log_forced_s })
     }
 
     /// Blocks until the block's refusals may be shown as final.

@@ -1,6 +1,8 @@
 //! Turns the chain's events into what clients see. Each event updates the open transactions, then
 //! the view, then the subscribers, so whoever hears of a change can already read it.
 
+mod expiring;
+
 use std::{
     collections::{BTreeSet, VecDeque},
     sync::Arc,
@@ -9,10 +11,11 @@ use std::{
 
 use kestrel_chain::{Block, Event, Refusal, Tx};
 use kestrel_history::Times;
-use kestrel_protocol::{BlockHash, Fork, Position, ledger::Heartbeat};
-use kestrel_refusals::{Expiry, Stopped};
+use kestrel_protocol::{BlockHash, Fork, Position};
+use kestrel_refusals::Stopped;
 use kestrel_rpc_types::status::{Stage, Status};
 
+use self::expiring::Expiring;
 use crate::{
     backoff::Backoff,
     follow::{
@@ -50,6 +53,8 @@ pub struct Tracker {
     watchers: Arc<Watchers>,
     refusals: Refusals,
     view: View,
+    /// It waits for the archive. What expires meanwhile goes into the next.
+    expiring: Option<Expiring>,
     early_orders: VecDeque<BlockHash>,
     /// Open transactions whose refusal was not announced, since they may be later copies.
     withheld: Vec<Arc<Tx>>,
@@ -72,6 +77,7 @@ impl Tracker {
         let Parts { blocks, txs, sync, load, backoff, watchers, .. } = parts.clone();
         Self {
             view: View::clone(&blocks.view()),
+            expiring: None,
             early_orders: VecDeque::new(),
             withheld: Vec::new(),
             undone: BTreeSet::new(),
@@ -119,65 +125,13 @@ impl Tracker {
         }
         self.take_back(turn);
         turn.queued.iter().rev().for_each(|(tx, status)| self.queue(tx, *status));
-        self.expire(turn)?;
+        self.expire(turn);
         Ok(finalized)
     }
 
     /// What was accepted before this shows as expired, unless it has ended.
     pub fn deadlines_mark_ms(&self) -> u64 {
         self.view.deadlines.and_then(|(deadlines, _)| deadlines.mark_ms).unwrap_or(0)
-    }
-
-    /// Moves the mark, and records and announces what it has passed. Timestamps rise with positions.
-    fn expire(&mut self, turn: &Turn) -> Result<(), Stopped> {
-        // While the log is being recovered, Harrowgate gathers those records, and must miss none.
-        let Some(
-            heartbeat @ Heartbeat {
-                deadlines: Some(deadlines),
-                log_forced_s: Some(log_forced_s),
-                ..
-            },
-        ) = turn.heartbeat
-        else {
-            return Ok(());
-        };
-        let last = self.view.deadlines.replace((deadlines, heartbeat.time_ms));
-        let last_to = self.view.expired_to;
-        let is_same_span = last.is_some_and(|(last, _)| last.spared == deadlines.spared);
-        let from = if is_same_span { last_to } else { Position(0) };
-        let unseen = from..turn.reading.read_end;
-        self.view.expired_to = unseen.end;
-        let horizon = self.view.horizon();
-        let read = |open: &OpenTx| {
-            let expired = (horizon.report(open).status == Status::Expired).then(|| open.tx.clone());
-            (open.tx.position, Some(open.tx.timestamp_ms) < deadlines.mark_ms, expired)
-        };
-        let mut entries = self.txs.open.read_range(unseen, read).peekable();
-        let passed = std::iter::from_fn(|| entries.next_if(|(_, is_passed, _)| *is_passed));
-        let expired = Vec::from_iter(passed.filter_map(|(.., expired)| expired));
-        let end = entries.next().map_or(self.view.expired_to, |(position, ..)| position);
-        self.view.expired_to = end;
-        if last == self.view.deadlines && end == from {
-            return Ok(());
-        }
-        // That forgets the copies of transactions that have run, which a restore must not refuse.
-        self.txs.vet(expired.iter());
-        let newest_ms = expired.last().map(|tx| tx.timestamp_ms);
-        let novel = expired.into_iter().filter_map(|tx| Some((self.txs.open.novelty(&tx)?, tx)));
-        let (head, novel) = (&self.view.head().block.header, Vec::from_iter(novel));
-        let (history, head) = (heartbeat.recovery(), (head.number, head.timestamp));
-        let hashes = novel.iter().map(|(_, tx)| tx.hash).collect();
-        if !self.refusals.before_expired(Expiry { log_forced_s, end, history, head }, hashes)? {
-            (self.view.deadlines, self.view.expired_to) = (last, last_to);
-            return Ok(());
-        }
-        newest_ms.into_iter().for_each(|ms| self.sync.marks.call_expired(ms));
-        self.publish_view();
-        let pushed = novel.into_iter().filter(|(it, _)| it.may_be_pushed()).map(|(_, tx)| tx);
-        let wanted = self.watchers.wanted(Stage::Expired, pushed);
-        self.watchers
-            .publish(Stage::Expired, wanted.iter().map(|tx| Change::new(tx, Status::Expired)));
-        Ok(())
     }
 
     fn set_refusing(&mut self, tx: &Arc<Tx>, refusal: Option<&Refusal>) {
