@@ -51,6 +51,9 @@ pub struct Spared {
 }
 
 impl Spared {
+    /// Its end during a review, when nobody knows yet how far the lost history had committed.
+    pub const UNKNOWN_END: Position = Position(u64::MAX);
+
     pub fn covers(&self, position: Position, timestamp_ms: u64) -> bool {
         position < self.end && timestamp_ms < self.before_ms
     }
@@ -127,6 +130,11 @@ impl Deadlines {
             && !self.spares(position, accepted_ms);
         let within_ms = self.limit.within_ms_for(accepted_ms).filter(|_| is_promised)?;
         Some(accepted_ms + within_ms)
+    }
+
+    /// Whether Harrowgate is closed for a review, whose end will expire all that is accepted meanwhile.
+    pub fn is_in_review(&self) -> bool {
+        self.spared.is_some_and(|it| it.end == Spared::UNKNOWN_END)
     }
 
     fn spares(&self, position: Position, accepted_ms: u64) -> bool {

@@ -59,6 +59,7 @@ const PENDING_TIMEOUT: Duration = Duration::from_millis(5);
 /// than the looks, and keep whole batches waiting. Those that do not fit here do take such turns.
 const SEARCHES: Shape = Shape { queue: 1_024, batch: 1_024, slots: 1 };
 const EXPIRED_BACKLOG: &str = "the chain has yet to refuse the transactions that have expired";
+const IN_REVIEW: &str = "Harrowgate is closed for review, and a transaction would only expire";
 
 pub struct Judge {
     parts: Parts,
@@ -143,13 +144,18 @@ impl Judge {
                 Box::pin(Afresh::new(self, request).decide(cases, deadline)).await
             }
         };
-        if !self.parts.load.has_expired_backlog() {
-            return counted;
-        }
+        let Some(cause) = self.why_sends_would_expire() else { return counted };
         for case in among(cases, |it| *it == Verdict::Passes) {
-            case.verdict = Verdict::Shed(Shed::NoRoom(EXPIRED_BACKLOG.into()));
+            case.verdict = Verdict::Shed(Shed::NoRoom(cause.into()));
         }
         Vec::new()
+    }
+
+    fn why_sends_would_expire(&self) -> Option<&'static str> {
+        let deadlines = self.parts.sync.progress.heartbeat().deadlines;
+        let deadlines = deadlines.filter(|it| it.limit.within_ms.is_some());
+        let in_review = deadlines.is_some_and(|it| it.is_in_review()).then_some(IN_REVIEW);
+        in_review.or(self.parts.load.has_expired_backlog().then_some(EXPIRED_BACKLOG))
     }
 
     async fn admit(&self, cases: &mut [&mut Case], is_crowded: bool) -> Vec<LetIn> {

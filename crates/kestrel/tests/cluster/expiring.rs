@@ -27,7 +27,7 @@ use crate::{
     bootstrapping::stalled_saying,
     forcing::{force, lose_all_but, order, start_group},
     forging::{append, append_unchecked},
-    harness::{Devnet, coins, eventually, outcome},
+    harness::{Devnet, coins, eventually, once, outcome},
     losing_every_disk::{objects, until_archived},
     outlasting::set_fault,
     restoring::{reopen, reopen_without_consent, restore, until_review_has_begun},
@@ -679,6 +679,33 @@ async fn what_had_expired_stays_so_when_a_restore_has_lost_its_record() {
     restore(&mut net).await;
     reopen_without_consent(&net).await;
     assert_a_resend_never_runs(&net, &tx).await;
+}
+
+#[tokio::test]
+async fn a_final_payment_that_is_sent_again_during_the_review_is_in_doubt_and_runs_afterwards() {
+    let mut net = Devnet::start(&["--settle-within", "1h"]).await;
+    pay_in_time(&net).await;
+    net.run(&["backup", "monday"]).await.succeeded();
+    let tx = Wallet::new(0).pay(0, PAYEE, 1);
+    send(&net, &tx).await;
+    assert_eq!(outcome(&net.client, tx.hash).await.status, "finalized");
+    restore(&mut net).await;
+    let has_heard = async || {
+        let number = ask(&net, "rpc-1", "kestrel_getGeneration", json!([])).await.ok()?;
+        (number == "0x1").then_some(())
+    };
+    eventually("the rpc node follow the restore", has_heard).await;
+    let (url, client) = (net.node("rpc-1").url.as_ref().unwrap(), once(&net.client));
+    let is_turned_away = async || {
+        let answer: Result<Value, RpcError> =
+            client.json_rpc.ask(url, SEND, json!([tx.raw])).await.ok()?;
+        let error = answer.expect_err("it was accepted during the review");
+        format!("{error:?}").contains("closed for review").then_some(())
+    };
+    eventually("a doubt that names the review", is_turned_away).await;
+    reopen(&net).await;
+    ask(&net, "rpc-1", SEND, json!([tx.raw])).await.ok();
+    assert_eq!(outcome(&net.client, tx.hash).await.status, "finalized");
 }
 
 #[tokio::test]

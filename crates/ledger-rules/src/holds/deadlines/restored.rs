@@ -64,10 +64,9 @@ impl Ledger {
         self.store_deadlines(state, tables);
     }
 
-    /// Until a review ends, nobody knows how far the lost history had committed.
     pub(super) fn spared_in_review(&self) -> Spared {
         let before_ms = self.restores.review_began_ms.unwrap_or(u64::MAX);
-        Spared { end: Position(u64::MAX), before_ms }
+        Spared { end: Spared::UNKNOWN_END, before_ms }
     }
 
     /// The rule of version 6, which its entries need.

@@ -1,0 +1,13 @@
+# A final payment expired when it was sent again during the review
+
+- **Topic:** Restores and recoveries
+
+**Found by** a model that recorded a load, in three runs of three.
+
+A restore undid a final payment. Its wallet saw the new recovery number and a `null` status, and sent the bytes again at once, as the manual says. No block opens during a review, so on a chain with deadlines the payment expired, and those bytes could never run.
+
+Sparing what comes during a review would make payments hours after their acceptance, on a chain that promises seconds. So an rpc node now answers a new send with `overloaded` while Harrowgate's heartbeat shows a review. Wallets already repeat the same bytes after that. Copies and rejections are still answered.
+
+**Cost.** Such a chain accepts nothing during a review. A node that has not yet heard of the recovery still accepts a send, which then expires.
+
+**Test.** `a_final_payment_that_is_sent_again_during_the_review_is_in_doubt_and_runs_afterwards`.
