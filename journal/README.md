@@ -266,6 +266,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | [a-lease-from-the-archive](a-lease-from-the-archive.md) | A group serves only under a lease from either store, and a takeover waits it out. It replaces six guards against old hosts. |  |
 | [a-manual-for-newcomers](a-manual-for-newcomers.md) | The manual has six parts by reader, CI runs the guides' own commands, and tables are generated. |  |
 | [a-quick-devnet](a-quick-devnet.md) | Run the real roles with 20 ms blocks, and let the log rest while nothing is open. |  |
+| [a-recovery-refuses-what-it-cannot-prove](a-recovery-refuses-what-it-cannot-prove.md) | Ending a review expires every old record, but for an unbroken run of blocks that are proved to have been final. It is built for chains with deadlines, and the remaining steps are listed. |  |
 | [a-report-could-hide-a-refusal](a-report-could-hide-a-refusal.md) | Reports of refusals only add, and only Harrowgate's own record rules a block out. Only the operator can say where a lost history ended, and a review searches the first store when the second is gone. |  |
 | [a-second-officer](a-second-officer.md) | An approver from genesis agrees to each pay-in and pay-out, and the audit reads all statements up to one moment. | Its lost token, and upgraded chains: [appointing-an-officer](appointing-an-officer.md) |
 | [a-second-store](a-second-store.md) | Decay is bounded by the age of the oldest check, and mended from a second store. |  |
@@ -383,6 +384,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A restore's plan took rejected commits for blocks](bugs/a-rejected-commit-counted-as-a-block.md)
 - [A repeated forced start put the ledger's numbers days ahead](bugs/a-repeated-forced-start-put-the-numbers-ahead.md)
 - [A restore applied refused writes, and lost every later block](bugs/a-replay-without-the-first-tokens.md)
+- [A final payment expired when it was sent again during the review](bugs/a-resend-during-the-review-expired.md)
 - [A restore during a replacement made four voters](bugs/a-restore-during-a-replacement.md)
 - [After a restore, followers replayed from block 0 although the archive had a state](bugs/a-restore-ignored-the-archived-state.md)
 - [A restore lowered the recovery number](bugs/a-restore-lowered-the-recovery-number.md)
@@ -392,16 +394,21 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A restore took a folder that had lost only its manifest](bugs/a-restore-took-a-folder-without-its-manifest.md)
 - [The `restored` update had the backup's time](bugs/a-restored-update-had-the-backups-time.md)
 - [A reverted withdrawal settled after a restore](bugs/a-revert-succeeded-after-a-restore.md)
+- [A review read the place that the archive had left](bugs/a-review-read-the-place-that-the-archive-had-left.md)
 - [A review skipped pieces that it could not read](bugs/a-review-skipped-unreadable-pieces.md)
 - [An old `bootstrap.json` started the chain from genesis again](bugs/a-second-genesis.md)
+- [A second recovery spared payments that had never been final](bugs/a-second-recovery-spared-new-payments.md)
 - [With no archive, a second restore forgot the refusals](bugs/a-second-restore-forgot-refusals.md) (overturned by: Its search: [recording-refusals-at-the-seal](recording-refusals-at-the-seal.md))
 - [A trial of a forced recovery took the chain's place once it was reopened](bugs/a-trial-recovery-took-the-chains-place.md)
 - [A woken leader stopped the recovered group](bugs/a-woken-leader-stopped-the-recovered-group.md)
 - [An earlier order to force a recovery could overwrite the later one's survivor](bugs/an-earlier-order-beat-a-later-one.md) (overturned by: The fix: [one-way-to-recover](one-way-to-recover.md))
+- [An early search refused calls that were final](bugs/an-early-search-refused-final-calls.md)
 - [An error showed anybody the archive's path](bugs/an-error-showed-the-archives-path.md)
+- [An expiry was shown before any store had it](bugs/an-expiry-was-shown-before-any-store-had-it.md)
 - [An `init` just after `bootstrap` added a voter](bugs/an-init-after-bootstrap-added-a-voter.md)
 - [A backup of release 0.4.0 delayed the review's blockings](bugs/an-old-backup-delayed-the-reviews-blockings.md)
 - [An old copy of the archive restored silently](bugs/an-old-copy-restored-silently.md)
+- [An outage of three seconds made a review assume the worst](bugs/an-outage-made-a-review-assume-the-worst.md)
 - [`listDays` took a cursor that a restore had undone](bugs/an-undone-cursor-of-days.md)
 - [One disk of an undone restore stopped both groups](bugs/an-undone-disk-stopped-both-groups.md)
 - [A reply had the new recovery number and an undone outcome](bugs/an-undone-outcome-under-the-new-recovery-number.md)
@@ -411,6 +418,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [Blocks ran during a review](bugs/blocks-ran-during-a-review.md)
 - [Disks that were brought back after a forced recovery overwrote themselves](bugs/brought-back-disks-were-overwritten.md)
 - [A block committed over records that a forced recovery had lost](bugs/commit-over-lost-records.md)
+- [Consent skipped the wait for a node that was starting](bugs/consent-skipped-the-wait-for-a-starting-node.md)
 - [Finds in traces, stops and damaged marks](bugs/finds-in-traces-drains-and-marks.md)
 - [Followers deleted the last copy of the state](bugs/followers-deleted-the-last-copy.md)
 - [A restore lost acknowledged sends that followers had seen](bugs/followers-did-not-witness-the-log.md)
@@ -438,8 +446,10 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A restore took the witnesses' silence for the chain's end](bugs/silence-was-taken-for-the-end.md)
 - [A backup that was killed while it copied receipts failed the next](bugs/stale-receipts-failed-a-backup.md)
 - [`status` advised restoring the old folders' history](bugs/status-advised-the-wrong-history.md)
+- [The archive could not prove its last commit](bugs/the-archive-could-not-prove-its-last-commit.md)
 - [Any segment with the right end was taken at the boundary with 0.1.0](bugs/the-boundary-with-the-first-release.md)
 - [The carry-over guessed the results of lost acts](bugs/the-carry-over-guessed-results.md)
+- [The second store had no records of refusals](bugs/the-second-store-had-no-refusals.md)
 - [A restore ignored the second store's newest pieces](bugs/the-second-stores-newest-pieces.md)
 - [A restore asked for a history after two recoveries that lost nothing](bugs/two-forks-without-the-archive.md)
 - [Two tests of forced recovery could fail with nothing wrong](bugs/two-recovery-tests-failed-now-and-then.md)

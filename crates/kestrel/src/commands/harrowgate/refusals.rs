@@ -41,6 +41,11 @@ impl Consent {
     }
 }
 
+/// No consent cuts the wait for an rpc node short, since it may be starting, with the only record.
+fn awaits_a_node(gaps: &[Gap], started: Instant) -> bool {
+    gaps.iter().any(|it| matches!(it, Gap::Silent { .. })) && started.elapsed() < STARTING_WAIT
+}
+
 /// Whether blocks wait for the list of what had expired.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Expiries {
@@ -68,6 +73,7 @@ pub async fn check_expiries(net: &Net, consent: Consent) -> anyhow::Result<Expir
             ExpirySearch::AwaitsLog if last_heard.elapsed() >= STARTING_WAIT => {
                 return Ok(Expiries::AwaitTheLog);
             }
+            ExpirySearch::Stopped { gaps, .. } if awaits_a_node(&gaps, started) => {}
             ExpirySearch::Stopped { log, gaps } => {
                 let gaps = Vec::from_iter(gaps.iter().map(Gap::to_string)).join("\n- ");
                 let problem = format!(
@@ -111,7 +117,10 @@ pub async fn check(net: &Net, review: Recovery, consent: Consent) -> anyhow::Res
             }
         };
         let Findings { listed, ref gaps, last, granted, .. } = findings;
-        if gaps.is_empty() || may_go_on || started.elapsed() >= STARTING_WAIT {
+        if gaps.is_empty()
+            || (may_go_on && !awaits_a_node(gaps, started))
+            || started.elapsed() >= STARTING_WAIT
+        {
             if listed > 0 {
                 println!("Refusals and reverts of undone blocks that are kept: {listed}.");
             }
@@ -124,6 +133,7 @@ pub async fn check(net: &Net, review: Recovery, consent: Consent) -> anyhow::Res
             if gaps.is_empty() && !may_go_on && !consent.confirm_end {
                 anyhow::bail!(unproven_end(last));
             }
+            println!("The last block that has a record is {}.", last.0);
             break gaps.iter().map(Gap::to_string).collect();
         }
         sleep(POLL).await;

@@ -404,6 +404,19 @@ async fn an_rpc_node_that_stopped_with_the_archive_does_not_vouch_for_the_end() 
     chain.assert_stays_refused().await;
 }
 
+#[tokio::test]
+async fn consent_does_not_cut_short_the_wait_for_an_rpc_node_that_may_be_starting() {
+    let mut chain = Chain::start(&[]).await;
+    chain.restore_without(&[]).await;
+    until_review_has_begun(&chain.net.client.cluster).await;
+    chain.net.kill(RPC).await;
+    let began = std::time::Instant::now();
+    let ran = chain.net.run(&["operator", "reopen", ACCEPT]).await;
+    assert!(ran.stderr.contains("no answer from rpc-1"), "{ran:?}");
+    assert!(ran.succeeded().contains("The last block that has a record"));
+    assert!(began.elapsed() >= Duration::from_secs(10));
+}
+
 /// No system can tell that refusal from a new transaction. The operator is told, and has to consent.
 #[tokio::test]
 async fn with_no_record_and_no_witness_of_the_last_blocks_reopening_needs_consent() {
