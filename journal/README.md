@@ -36,7 +36,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | --- | --- | --- |
 | [a-commit-of-64000-legs](a-commit-of-64000-legs.md) | A commit carries no legs, settles them at once, and writes their records in slices. |  |
 | [cheap-rewinds](cheap-rewinds.md) | Keep rewound transactions as speculations, so that running them again is cheap. | [hold-list](hold-list.md), [executor-interface](executor-interface.md) |
-| [deadlines](deadlines.md) | Harrowgate enforces one time to settle, with a mark that never falls and a cut-off for each block. |  |
+| [deadlines](deadlines.md) | Harrowgate enforces one time to settle, with a mark that never falls and a cut-off for each block. | [a-recovery-refuses-what-it-cannot-prove](a-recovery-refuses-what-it-cannot-prove.md), for what a restore spares |
 | [denials-in-the-log](denials-in-the-log.md) | Execute as if every leg were held, and rewind when a denial arrives in the log. | [hold-list](hold-list.md) |
 | [edits-on-notice](edits-on-notice.md) | Show builders each edit first, and apply it where their predictions knew of it. The lead's calls go on one stream. |  |
 | [feeds-from-harrowgate](feeds-from-harrowgate.md) | Harrowgate streams the hold list to every follower, and its open allocations to builders. |  |

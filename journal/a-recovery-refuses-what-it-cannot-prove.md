@@ -50,17 +50,19 @@ Each piece's name is about 90 characters longer. No hot path has changed.
 
 - **A position needs a time from the same block.** We first bounded the spared records by the proof's time and the clocks' skew. Seed 21 of the simulation then expired a final payment, since the log's clock had been further ahead. The bound is now the later of that time and the block's own timestamp.
 - **"The last history that was open" has to be inferred.** Counting only the very last one would void every final payment whenever an operator repeats a restore. So a history counts as open once any source shows a block that it made, and it counts at all only if Harrowgate's own word names it. One that opened and left no trace is covered only by `--confirm-end`.
+- **A chain that has turned its deadlines off still has a mark.** We first fenced every chain that had one, and would have expired the payments in flight on chains that promise to wait. The search now asks whether any limit of the lost period could reach past the head.
 - **A follower that lies can still fill a hole** with an empty record, if nobody else has that block's. It cannot lengthen the run, or void it by inventing a history.
 
 ## How it is tested
 
 - `seeds_pay_nothing_that_had_failed_whichever_records_and_proofs_a_restore_lacks` runs the real builders, ledger and `Evidence`, with nonces, queues, deferred calls and bad clocks. It loses 15% of the records and proofs. The log is whole there, and there is one recovery.
 - `only_final_blocks_of_the_last_open_history_are_granted_and_all_of_them_if_nothing_is_lost` tries 5,000 seeds of up to four histories, with lost records and a liar, on `Evidence` alone.
+- We have not yet planted the removal of each part to see these catch it.
 - The search that joins the two, with a log that loses records, full lists and two stores, is still to be written.
 
 ## The steps that remain
 
-Each can land by itself, in this order.
+Each can land by itself, in this order. A chain that is restored at version 5 or 6, and has no deadlines, still reopens by that version's rules until the first.
 
 1. **Fence every chain.** Drop the condition in `Ledger::needs_fence`, `Grant::had_deadlines`, and `Survivors::last_mark_ms`, and need version 7 for every reopening. Three things stand in the way.
    - An rpc node records what a block postponed only if the block has a cut-off (`Refusals::on_sealed`). It must always do so.

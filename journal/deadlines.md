@@ -2,6 +2,7 @@
 
 - **Topic:** Legs and the hold list
 - **Summary:** Harrowgate enforces one time to settle, with a mark that never falls and a cut-off for each block.
+- **Overturned by:** [a-recovery-refuses-what-it-cannot-prove](a-recovery-refuses-what-it-cannot-prove.md), for what a restore spares
 
 In a stall of 60 s, a payment that its till had given up on after 20 s was made at 61 s. A contract that checked the block's time did not prevent it, since blocks keep their timestamps. Kestrel could never say "not paid".
 

@@ -30,6 +30,6 @@ A review now lists all that a lost history of the ledger had called expired past
 
 **Cost.** On a chain with deadlines, a forced log that comes with a lost rpc node needs one more command.
 
-**What is left.** A node that was taken out of the description, or runs on an old image of its disk, shows no gap. If the archive also missed its last expiries, every record of those is lost.
+**What is left.** A node that was taken out of the description, or runs on an old image of its disk, shows no gap. If the archive also missed its last expiries, every record of those is lost. That [has since been fixed](an-expiry-was-shown-before-any-store-had-it.md).
 
 **Tests.** `after_a_forced_log_blocks_wait_for_each_rpc_nodes_record_of_what_had_expired`, `after_a_forced_log_more_expiries_than_fit_need_consent_and_the_newest_are_kept`, `an_rpc_node_that_lags_calls_nothing_expired_once_harrowgate_has_read_its_record`, and `the_archive_alone_keeps_an_expiry_when_a_recovery_undoes_the_limit`. The finder's two scripts now hold.
