@@ -66,3 +66,8 @@ Most bugs show on one replica of each group, with a test build. Three did not sh
 - viem did not take another payment's receipt, since our examples' chain sets `supportsTransactionReplacementDetection: false`. That is now the advice in the known issues.
 - Payments did not expire after the provers' return when only one payment had missed. It took a steady load, and two misses. That bug has since been fixed.
 - A generator reported no false breach at 50 payments a second with proofs of 0.3 s. It does at 200 a second with proofs of 1 s.
+
+## Under a stalling host
+
+Each part ran up to three times while its processes were stopped at random for 30% of the time, and none failed. Of 118 runs of a test, 109 showed the bug, 7 did not, and 2 failed their set-up.
+The longest part took 216 s. Several bugs were fixed while the suite was being written, and each such test then said `DID NOT SHOW`, or could no longer set itself up.
