@@ -43,7 +43,7 @@ None refused any after the shorter outage. The generator mixes sends of all ages
 
 ## Figures
 
-1,000 wallets paid 2,500 a second through an rpc node with one core, and repeated each shed send after 1 s. Each row is one run of a release build on a shared and very busy machine, with the generator unchanged. All but the last have the first version.
+1,000 wallets paid 2,500 a second through an rpc node with one core, and repeated each shed send after 1 s. Each row is one run of a release build on a shared and very busy machine, with the generator unchanged. The last two have the final version, in a test build.
 
 | The log was away | Build | Backlog | Paid a second, in each 20 s after that | Drained |
 | --- | --- | --- | --- | --- |
@@ -52,11 +52,12 @@ None refused any after the shorter outage. The generator mixes sends of all ages
 | | With slow answers | 102,000 | 6,584; 2,543; 2,524 | Within 20 s |
 | 90 s | The line alone | 228,000 | 3,388; 4,690; 8,334 | In about 60 s |
 | | With slow answers | 227,000 | 9,247; 4,671; 2,511 | Within 40 s |
-| 40 s | With the batch's order kept | 100,000 | 6,448; 2,490; 2,512 | Within 20 s |
+| 40 s | **With the batch's order kept** | 103,000 | 6,548; 2,519; 2,525 | Within 20 s |
+| 90 s | **With the batch's order kept** | 228,000 | 1,363; 10,981; 2,681 | In about 40 s |
 
 Shedding a send takes about 4 µs, so 230,000 resends a second take most of a core, whatever their order. That is why a request with many shed sends is answered after 1.5 s. It more than halves the resends of a client with a fixed pause.
 
-About a tenth of each backlog was refused while it drained. We did not read the reasons. The load has bad legs, and each takes its sender's queued transactions with it, of which a busy sender then has thousands.
+About 12,000 payments were refused while the smaller backlog drained. With the larger one it was 40,000 under the first version, and 68,000 under the final one. We did not read the reasons. The load has bad legs, and each takes its sender's queued transactions with it, of which a busy sender then has thousands.
 
 ## What is left
 

@@ -22,6 +22,8 @@ Bursts of estimates did the same. So did a builder's own retries, after about ei
 | Tables whose reads return an error | Every rule of the ledger reads through them, and the applier has no use for the error. |
 | Keeping each fetched block on disk | A block is checked only against a checksum, and an object against the group's hash. So a call keeps the rows that it has fetched, and one that needs a third round fetches whole objects. |
 
+The finder's load now leaves 10 to 14 threads on each replica, where it left 514. The first version signed a follower's update inside an attempt, and so panicked over an absent commit. An existing test caught that.
+
 **Cost.** A call that lacks a row runs twice or more, and can fail with `archive_unavailable` where it used to wait. A batch of banks' writes fails together if one of them needs a row that cannot be fetched. Each replica has one more thread.
 
 **Tests.** `a_restored_ledger_settles_no_old_id_and_waits_for_one_that_it_cannot_read` now makes 1,000 calls in vain at each replica before the object returns. `any_number_of_reads_await_old_rows_with_no_thread` has one blocking thread.
