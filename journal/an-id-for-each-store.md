@@ -43,7 +43,8 @@ It deletes `is_blank`, `Book::has_settled`, `Book::has_any_claim` and the check 
 
 ## What is left
 
-- Replicas of earlier releases still write epochs astray, and this release would take those for a store's.
+- Replicas of earlier releases write epochs astray, and this release takes those for a store's. A model that tested this change showed it: one unmount of 5 s under 0.5.0 left an epoch under the mount point, and the next unmount, after the upgrade, gave two chains (2 of 2).
+- A second store of commit 709bc6a5 gets its ID only while the first answers. Until then it gives no lease, and a restore with `--gone-store first` needs `--old-hosts-off` (2 of 2 each).
 - Uploads still go to an empty place, while `kestrel status` fails. The leaders store the pieces again once the real store is back. To hold every put back would take a listing for each.
 - A copy of a store has its ID. The manual says to delete `epochs/` from one that is retired.
 - A chain's first second store is whichever place a replica finds first, even an unmounted folder.
