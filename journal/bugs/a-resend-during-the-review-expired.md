@@ -10,4 +10,7 @@ Sparing what comes during a review would make payments hours after their accepta
 
 **Cost.** Such a chain accepts nothing during a review. A node that has not yet heard of the recovery still accepts a send, which then expires.
 
+**What is left.** If deadlines were first turned on in the lost period, the heartbeat shows no limit, so the node takes the send, and the fence expires it. A model that tested this fix found that, and the fence made it new.
+Either the heartbeat must show that a fence is coming, or the fence must lie at [the log's report](../a-recovery-refuses-what-it-cannot-prove.md#the-steps-that-remain), before the review's sends.
+
 **Test.** `a_final_payment_that_is_sent_again_during_the_review_is_in_doubt_and_runs_afterwards`.
