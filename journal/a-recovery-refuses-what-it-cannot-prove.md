@@ -60,6 +60,18 @@ Each piece's name is about 90 characters longer. No hot path has changed.
 - We have not yet planted the removal of each part to see these catch it.
 - The search that joins the two, with a log that loses records, full lists and two stores, is still to be written.
 
+## What a tester found in it
+
+A model that had not written the change tried it on real processes, and showed three bugs. All three are open, and should come before the steps below.
+
+| What happens | Cause | A fix to try |
+| --- | --- | --- |
+| **A payment that was never final is made after its `finalBy`.** A backup has it, a forced log loses it, and the backup is then restored. | The grant's position is of the forced log, and is applied to the backup's. We had judged this too narrow to do first. | Step 5. A cheaper way is to put the log's history in `Commit`, and to grant only blocks that were built on the head's history of the log or on the present one. That would refuse some final payments when one backup is restored twice. |
+| A final call that was deferred or queued where the restored log ends expires, with its sender's later payments. | `Execution::cutoff_ms` spares the present step, and not the transaction. Its turn comes at a new record, which is not spared. | Spare a transaction by its own position and time. The grant must then last until none of those waits, and those that the last granted block had queued must be listed as well. |
+| A final payment that is sent again during the review expires, if the limit was first set in the lost period. | [The rpc node cannot tell that a fence is coming.](bugs/a-resend-during-the-review-expired.md) | Step 1. |
+
+By our reading the first two are older than the fence, and the third came with it.
+
 ## The steps that remain
 
 Each can land by itself, in this order. A chain that is restored at version 5 or 6, and has no deadlines, still reopens by that version's rules until the first.
