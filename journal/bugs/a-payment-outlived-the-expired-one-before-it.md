@@ -23,3 +23,6 @@ It also missed a payment behind one that had expired while it waited for a gap.
 
 **Cost.** On such a chain, a new payment that overtakes the second attempt at the nonce before it is refused with `earlier_transaction_refused`, where it was queued.
 The counts can miss a payment whose own nonce had been refused more often before, or whose sender has lost tombstones to the cap.
+
+**What is left,** by two more models that tested it. A copy that reaches the log after its `acceptBefore` leaves a tombstone too, so it gets the next nonce refused if that arrives early, though it should disturb nobody. By reading, so does `refused_before`.
+And once, a nonce that had arrived before its predecessor stayed queued when that fell, and was paid later. A tombstone that says whether it binds later nonces would end the first.

@@ -10,4 +10,4 @@ Some of a client's resends had no coin, or had passed their `acceptBefore` in th
 
 **The fix.** Only a send that finds no room stops the line or renews that mark.
 
-**Test.** `a_resend_that_has_to_be_rejected_does_not_stop_its_clients_line`.
+**Test.** Only the finder's script shows the fix. `a_resend_that_has_to_be_rejected_does_not_stop_its_clients_line` also passes without it, probably since its pause of 1 s lets the line lapse, and has yet to be replaced.
