@@ -29,7 +29,7 @@ A replica needs evidence that it could not have left itself.
 ## What else the work found
 
 - **A claim could go astray too.** If a takeover's claim in one store landed in an empty place, the other store's copy hid that, and the wait began while the old hosts still renewed. A store now counts only if a later listing of it shows the claim.
-- **`confirm-epoch` made a store of every replica's unmounted folder,** since each replica recorded the word wherever it looked. The command now first asks where any replica finds the stores.
+- **`confirm-epoch` made a store of every replica's unmounted folder,** since each replica recorded the word wherever it looked. The command now first asks where any replica finds the stores. At first a replica that could not reach its store counted as finding none, and a tester got two chains from that in an outage (2 of 2). Only an empty listing counts now.
 - **An upload to an empty place counted as archived,** so a change of key was answered as safe. That answer now also needs the store's ID.
 - **A refusal in `confirm-epoch` is not enough** for [a restored chain at an empty store](bugs/a-confirmation-started-a-second-chain.md), so the takeover itself has that rule.
 

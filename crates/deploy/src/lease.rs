@@ -211,12 +211,15 @@ pub async fn confirm(
     Ok(answers)
 }
 
-/// The stores that any replica finds. A replica whose volume is not mounted must not make another.
+/// The stores that any running replica may have. A replica whose volume is not mounted must not make another.
 async fn find_stores(net: &Net) -> Vec<Side> {
     let topology = net.topology();
     let replicas = GROUPS.into_iter().flat_map(|role| topology.of_role(role));
     let asks = replicas.map(async |it| net.peer(&it.name).call(&FindStores, FIND_LIMIT).await);
-    let found = join_all(asks).await.into_iter().flatten().flatten();
+    let found = join_all(asks).await.into_iter().flat_map(|answer| match answer {
+        Err(silence) if silence.may_have_applied() => vec![Side::First, Side::Second],
+        answer => answer.unwrap_or_default(),
+    });
     BTreeSet::from_iter(found).into_iter().collect()
 }
 

@@ -48,7 +48,7 @@ struct Loan {
     voters: Option<Voters>,
 }
 
-/// Asks a replica at which of its two addresses it finds a store of the chain's.
+/// Asks a replica which of its two addresses may lead to a store of the chain's. Only an empty place does not.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct FindStores;
 call!(FindStores => Vec<Side>, "/retention/FindStores", &[Role::Operator]);
@@ -61,7 +61,7 @@ pub enum Confirm {
         words: Words,
         /// Some hosts, perhaps these, may still be serving under an extension.
         is_extension_out: bool,
-        /// The stores that some replica [has found](FindStores). An empty place is then the wrong one.
+        /// The stores that some replica [may have](FindStores). An empty place is then the wrong one.
         #[serde(default)]
         found: Vec<Side>,
     },
@@ -87,7 +87,7 @@ pub enum Unconfirmed {
     #[error("its group is not running")]
     OutOfTouch,
     #[error(
-        "its archive is empty, but other replicas find the chain's. Mount it, or mend its config"
+        "its archive is empty, but other replicas find the chain's, or cannot reach theirs. Mount it, or mend its config"
     )]
     WrongPlace,
 }
@@ -170,9 +170,8 @@ impl<M: Machine> Keeper<M> {
     }
 
     async fn find_stores(self: Arc<Self>) -> Result<Vec<Side>, CallError> {
-        let find = async |(side, store): (Side, Archive)| {
-            has_id(&timeout(ASK_LIMIT, store.names()).await.ok()?.ok()?).then_some(side)
-        };
+        let find =
+            async |(side, store): (Side, Archive)| may_be_a_store(&store).await.then_some(side);
         Ok(join_all(sides(&self.epochs).into_iter().map(find))
             .await
             .into_iter()
@@ -248,4 +247,26 @@ impl<M: Machine> Keeper<M> {
 
 fn no_lease() -> CallError {
     CallError::Unavailable("it knows of no lease for that history".into())
+}
+
+async fn may_be_a_store(place: &Archive) -> bool {
+    !matches!(timeout(ASK_LIMIT, place.names()).await, Ok(Ok(names)) if !has_id(&names))
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_archive::testing::{Fault, Memory};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_an_empty_listing_shows_that_a_place_is_no_store() {
+        let memory = Memory::default();
+        let place = memory.archive("epochs");
+        assert!(!may_be_a_store(&place).await);
+        for fault in [Fault::Away, Fault::Slow(2 * ASK_LIMIT)] {
+            memory.set_faults(move |_, _| Some(fault));
+            assert!(may_be_a_store(&place).await);
+        }
+    }
 }
