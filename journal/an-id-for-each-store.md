@@ -30,7 +30,7 @@ A replica needs evidence that it could not have left itself.
 
 - **A claim could go astray too.** If a takeover's claim in one store landed in an empty place, the other store's copy hid that, and the wait began while the old hosts still renewed. A store now counts only if a later listing of it shows the claim.
 - **`confirm-epoch` made a store of every replica's unmounted folder,** since each replica recorded the word wherever it looked. The command now first asks where any replica finds the stores. At first a replica that could not reach its store counted as finding none, and a tester got two chains from that in an outage (2 of 2). Only an empty listing counts now.
-- **An upload to an empty place counted as archived,** so a change of key was answered as safe. That answer now also needs the store's ID.
+- **An upload to an empty place counted as archived,** so a change of key was answered as safe. We first checked the ID only before that answer. A tester then remounted the volume and repeated the command, which succeeded over a gap that held the change (2 of 2). So each of the ledger's uploads now ends with that check, and the leader forgets what it had stored if that fails.
 - **A refusal in `confirm-epoch` is not enough** for [a restored chain at an empty store](bugs/a-confirmation-started-a-second-chain.md), so the takeover itself has that rule.
 
 It deletes `is_blank`, `Book::has_settled`, `Book::has_any_claim` and the check that a grant has a claim beside it.

@@ -10,15 +10,11 @@ use std::{
     time::Duration,
 };
 
-use futures::future::OptionFuture;
 use kestrel_net::{CallError, Caller, Net};
 use kestrel_node::Node;
 use kestrel_protocol::{Role, ledger::AwaitUpload};
 use kestrel_raft::Replica;
-use kestrel_retention::{
-    PIECE_INTERVAL,
-    epochs::{epochs_archive, list_if_own},
-};
+use kestrel_retention::PIECE_INTERVAL;
 use tokio::{
     sync::{Notify, watch},
     time::timeout,
@@ -72,16 +68,8 @@ impl Rounds {
     pub fn serve(node: &Node, replica: &Replica<Ledger>) -> Arc<Self> {
         let rounds = Arc::new(Self::default());
         let (served, replica) = (rounds.clone(), replica.clone());
-        let epochs = node.open_archive().ok().flatten().map(|it| epochs_archive(&it).first());
-        node.net.handle(move |_: Caller, call: AwaitUpload| {
-            let (uploaded, epochs) = (served.clone().next(replica.clone(), call), epochs.clone());
-            async move {
-                uploaded.await?;
-                // An upload succeeds in the empty folder of an unmounted volume too.
-                let listed = OptionFuture::from(epochs.as_ref().map(list_if_own)).await.transpose();
-                listed.map(drop).map_err(|error| CallError::Unavailable(error.to_string()))
-            }
-        });
+        node.net
+            .handle(move |_: Caller, call: AwaitUpload| served.clone().next(replica.clone(), call));
         rounds
     }
 

@@ -13,7 +13,9 @@ use kestrel_protocol::{
 use kestrel_raft::{Replica, admin::Origin, runs::Run};
 use kestrel_refusals::Commit;
 use kestrel_retention::{
-    ASK_LIMIT, Lineage, Listener, PIECE_INTERVAL, Watch, problem, while_leading,
+    ASK_LIMIT, Lineage, Listener, PIECE_INTERVAL, Watch,
+    epochs::{epochs_archive, list_if_own},
+    problem, while_leading,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -51,7 +53,9 @@ pub(crate) async fn keep_current(node: &Node, replica: &Replica<Ledger>, archive
     // Replacing a lost piece or snapshot must not wait for the second store.
     let (both, archive) = (&archive, archive.first());
     let rounds = Rounds::serve(node, &replica);
-    let backing_up = BackingUp { archive, replica, origin, watch, shared, log_reach, rounds };
+    let epochs = node.open_archive().ok().flatten().map(|it| epochs_archive(&it).first());
+    let backing_up =
+        BackingUp { archive, epochs, replica, origin, watch, shared, log_reach, rounds };
     let copy = || keep_copies((both, origin), &backing_up.replica, &backing_up.watch);
     tokio::select! {
         never = while_leading(&backing_up.replica, copy) => never,
@@ -65,6 +69,7 @@ pub(crate) async fn keep_current(node: &Node, replica: &Replica<Ledger>, archive
 
 struct BackingUp {
     archive: Archive,
+    epochs: Option<Archive>,
     replica: Replica<Ledger>,
     origin: Origin,
     watch: Watch,
@@ -186,7 +191,13 @@ impl BackingUp {
                 continue;
             }
             let (began, number) = (Instant::now(), self.rounds.begin());
-            let round = self.round(&mut stored, is_retry).await;
+            let mut round = self.round(&mut stored, is_retry).await;
+            // An upload succeeds in the empty folder of an unmounted volume too.
+            if let Some(epochs) = &self.epochs
+                && let Err(error) = list_if_own(epochs).await
+            {
+                (stored, round) = (None, round.and(Err(error.into())));
+            }
             is_retry = round.is_err();
             let covered = stored.as_ref().filter(|it| it.snapshot_bytes.is_some());
             self.shared.lock().restorable = covered.map(|it| (it.lineage, it.last));
