@@ -286,9 +286,13 @@ async fn running_replicas_that_are_forced_wait_out_the_lease_and_then_go_on_by_t
         }
         net.restart(name);
     }
-    let can_go_on = async || net.run(&["replica", "recover"]).await.stdout.find("with --force");
+    let can_go_on =
+        async || net.run(&["replica", "recover"]).await.stdout.find("with --force ledger,log");
     eventually("two halted groups", can_go_on).await;
-    let forced = net.run(&["replica", "recover", "--force", "--replace", "1"]).await.succeeded();
+    let forced = net
+        .run(&["replica", "recover", "--force", "ledger,log", "--replace", "1"])
+        .await
+        .succeeded();
     assert_eq!(forced.matches("serves nobody for 22s").count(), 2, "{forced}");
     until_it_needs(&net, "log-1", "time").await;
     net.restart("builder-1");
