@@ -8,7 +8,7 @@
 CI refused three of four submissions, each time for one test of about 2,500. [More slack](ci-needs-slack.md) had made such failures fewer, and had not ended them. A stall of 0.9 s puts every replica out of touch, however many cores are idle.
 CI kept no logs either: the panic deleted a cluster's folder before `.ci/isolate` could copy it.
 
-`scripts/starve.py` plays such a host. All counts below are with its defaults, which stop every process for 30% of the time, for up to 3 s at once. That is far harsher than CI, so the rates are not CI's.
+`scripts/starve.py` plays such a host. No run stopped only some of the processes. All counts below are with its defaults, which stop every process for 30% of the time, for up to 3 s at once. That is far harsher than CI, so the rates are not CI's.
 
 ## The causes
 
@@ -36,7 +36,7 @@ CI kept no logs either: the panic deleted a cluster's folder before `.ci/isolate
 The first form repeated every failure for 30 s, and waited up to 120 s for a status with the right words. A second reader showed that this passes a product which is wrong at first, such as a status that exits with 0 and then with 1.
 So a thread on each core now notices when it wakes 100 ms late. A test whose point is the first look or the first try repeats it only within 15 s of such a stall, and is otherwise as strict as before. A status that must fail may never pass.
 
-Three things stay looser than they were:
+Three things stay looser than they were, and a later reader found [more](#what-is-left):
 
 - The usual client repeats after a refused or reset connection. A node closes connections that a stall has left idle or unread, and the client cannot tell that from a restart.
 - On a machine that stalls all the time, a first look is excused all the time.
@@ -57,7 +57,7 @@ An audit now prints its block every 10 s, and the harness's 120 s count from the
 | `clients::bench` | 3 of 5 passed | See below. |
 | `the_folders_of_release_0_4_serve_nothing…` | 5 of 5 | 20 of 20 |
 | `leaving_version_*` | 4 of 5 | 10 of 10, in which each of nine tests ran |
-| The other cluster tests, once each | Not run | One failed, the `resending` test above. It then passed its one run. Twenty of `benchmarking`, `failing` and `flooding` were not run. |
+| The other cluster tests, once each | Not run | One failed, the `resending` test above. It then passed its one run. Twenty of `benchmarking`, `failing` and `flooding` were not run, and one of `leaving_old_deployments` ran only in the overload above. |
 | 58 parts of the suites, once each | Not run | All passed. `upgrade`, `s3`, `alloy` and `outside-evm` were not run. |
 | The tests of the crates that run on real time, twice | Not run | All passed, but for the one below. |
 
@@ -68,3 +68,28 @@ It still collapses on about one core, where a run takes over 200 s and not 90: 1
 
 - `a_slowed_thread_takes_longer…` hung in 1 of 2 runs. By reading, its tracer holds back the script's SIGSTOP until after the SIGCONT. A host sends no signals, so we left it.
 - Overload is another matter than stalls. With a dozen or more clusters on four cores, a restored chain takes over 120 s to replay. CI runs two on four cores, and gives each part of a suite four.
+
+## What is left
+
+A second reader went through every changed test again, by reading only. These are looser than they were, worst first, and none is mended. The first and third were changed after they had failed.
+
+| Test | What it would now miss | The mend |
+| --- | --- | --- |
+| `resending::a_stream_of_rejections…` | Any 100 ms stall during a send excuses its doubt, with no cap. So a starved node passes on a machine that hiccups every 8 s. | Excuse only 2 s or more of stall, and make another send in its place. |
+| `clients::bench` | Any equal call 9 s later erases the earlier one, even if that was answered at once. So a needless late repeat equals viem. | Forget a call once its reply is written in time, unless a stall of seconds follows. |
+| Every command, in `harness::kestrel` | Any line that starts with `Block ` restarts the 120 s, so a far slower audit passes. There is no limit once standard error closes. | Restart only if the number rose by ten or so, and limit the whole. |
+| `choose_a_chain`, in the simulation of leases | The operator names the second store as gone if any host's bare folder has an ID. So a bare folder that blocks takeovers beside an established store passes. | Excuse only a chain's first second store. |
+| `remounting::an_empty_place_gives_no_lease…` | A product that stops the established store's grant and takes the empty place | Allow that only for `FirstLease`, `LateEpoch` and `UpgradeFrom0_5`. |
+| `expiring::wallets_hear_expired…` | Nothing shows that the withdrawal ever has a hold, so a miss that frees no hold may pass. | See the hold first, or append it before the held send. |
+| The builder's simulation of restores | The checker takes `spared_to` from the product's own grant, so a grant that is too long excuses itself. | Assert that it is at most the lost ledger's last end. |
+| `overload::a_large_backlog_of_resends…` | It no longer checks that a new send is taken once the backlog is in. A later fix just there has no test. | End with new sends, one of which must be taken at its first try. |
+
+These remain from the first reading:
+
+| Place | What it would miss | The mend |
+| --- | --- | --- |
+| The harness's client | A handler that panics once, or a ready node that closes its port | Repeat a refused or reset connection only after a measured stall. |
+| `limping::an_rpc_node_that_is_cut_off…` | Losing Harrowgate while blocks flow | Cut a running chain, and heal and cut again if another node has a higher head. |
+| `status_with` | A status that wrongly says `stalled` or `leaderUnseen` for a while | Wait that out only after a measured stall. |
+| `askNode`, in `clients::bench` | A prompt `null` receipt, since one late tick of 10 ms excuses it | Require 2 s of stall. |
+| `stalls.rs` | One delay of 100 ms excuses 15 s, although the harmful stalls last 0.9 s. Nobody has counted how often CI meets such a delay. | Require 500 ms, and print each excuse that is used. |
