@@ -88,8 +88,8 @@ knownIssues("recovery", {
     chain.start(followers);
     await chain.restore();
     await sleep(8000);
-    const { isOk, said } = await chain.command("operator", "reopen", "--confirm-end");
-    assert.ok(!isOk || /block \d/.test(said), "it reopened, and never named a block");
+    const { isOk } = await chain.command("operator", "reopen", "--confirm-end");
+    assert.ok(!isOk, "it reopened before the operator had seen the block");
   },
 
   async "a final payment that the archive has does not expire in a restore"(t) {
