@@ -24,7 +24,8 @@ Any of those could land in the empty place, which then counted. It was the secon
 A replica needs evidence that it could not have left itself.
 
 - **In a first store,** that is an epoch as earlier releases wrote it. Epochs now carry the field `needsId`, which those releases ignore.
-- **A second store** has no epochs, and a new one is empty. So the first store names it, and names only one unless an operator says otherwise. Two replicas that find different places each write before they look, so at most one goes on.
+- **In a second store that is in use,** it is a claim beside a list of voters without that field. At first such a store got its ID only through the first, and a tester showed that it then gave no lease while the first was away (2 of 2).
+- **A new second store** is empty. So the first store names it, and names only one unless an operator says otherwise. Two replicas that find different places each write before they look, so at most one goes on.
 
 ## What else the work found
 
@@ -44,7 +45,6 @@ It deletes `is_blank`, `Book::has_settled`, `Book::has_any_claim` and the check 
 ## What is left
 
 - Replicas of earlier releases write epochs astray, and this release takes those for a store's. A model that tested this change showed it: one unmount of 5 s under 0.5.0 left an epoch under the mount point, and the next unmount, after the upgrade, gave two chains (2 of 2).
-- A second store of commit 709bc6a5 gets its ID only while the first answers. Until then it gives no lease, and a restore with `--gone-store first` needs `--old-hosts-off` (2 of 2 each).
 - Uploads still go to an empty place, while `kestrel status` fails. The leaders store the pieces again once the real store is back. To hold every put back would take a listing for each.
 - A copy of a store has its ID. The manual says to delete `epochs/` from one that is retired.
 - A chain's first second store is whichever place a replica finds first, even an unmounted folder.

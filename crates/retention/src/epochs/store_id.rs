@@ -11,7 +11,7 @@
 //! | `store-ID.taken` | The place that also has `store-ID` is the chain's. |
 //! | `second-ID`, in the first store | That place is, or is about to be, the second store. |
 //!
-//! Only an operator's command gives an empty first store an ID. A replica gives one to a first store
+//! Only an operator's command gives an empty first store an ID. A replica gives one to a store
 //! that an earlier release has filled, and to the one second store that the first ever names by itself.
 
 use std::collections::BTreeSet;
@@ -22,6 +22,7 @@ use kestrel_archive::Error;
 use super::{
     lease::{self, Side},
     store::{self, Store},
+    voters,
 };
 
 const OFFERED: &str = "store-";
@@ -58,7 +59,7 @@ pub(super) fn has_id(names: &Names) -> bool {
 
 /// Lists the first store, and fails if it may be the wrong place.
 pub async fn list_if_own(store: &impl Store) -> Result<BTreeSet<String>, Error> {
-    let names = Some(list_first(store).await?).filter(has_id);
+    let names = Some(list(Side::First, store).await?).filter(has_id);
     names.ok_or_else(|| Error::Unavailable("it has no record of this chain's epochs".into()))
 }
 
@@ -72,13 +73,13 @@ pub async fn give_id(store: &impl Store) -> Result<(), Error> {
     Ok(())
 }
 
-/// Lists a first store, after giving it an ID if its epochs are from before stores had any. Drop that
+/// Lists a store, after giving it an ID if it was in use before stores had any. Drop that
 /// once such a store has to be upgraded through 0.6.0.
-pub(super) async fn list_first(store: &impl Store) -> Result<Names, Error> {
+pub(super) async fn list(side: Side, store: &impl Store) -> Result<Names, Error> {
     let mut names = store.names().await?;
-    // One round offers an ID, and the next takes it if that has landed beside those epochs.
+    // One round offers an ID, and the next takes it if that has landed beside those objects.
     for _ in 0..2 {
-        if has_id(&names) || !store::has_epoch_from_before_ids(store, &names).await? {
+        if has_id(&names) || !is_from_before_ids(side, store, &names).await? {
             break;
         }
         let offer = with_prefix(&names, OFFERED).next();
@@ -87,6 +88,15 @@ pub(super) async fn list_first(store: &impl Store) -> Result<Names, Error> {
         names = store.names().await?;
     }
     Ok(names)
+}
+
+async fn is_from_before_ids(side: Side, store: &impl Store, names: &Names) -> Result<bool, Error> {
+    match side {
+        Side::First => store::has_epoch_from_before_ids(store, names).await,
+        Side::Second => {
+            Ok(lease::has_claim(names) && voters::has_any_from_before_ids(store, names).await?)
+        }
+    }
 }
 
 /// Has the first store name the second, and gives that an ID if no other place can have had one.

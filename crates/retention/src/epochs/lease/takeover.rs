@@ -100,11 +100,7 @@ impl<'a, S: Store> Stores<'a, S> {
 
     async fn list_again(&mut self) {
         for it in std::mem::take(&mut self.listed) {
-            let listed = match it.side {
-                Side::First => store_id::list_first(it.store).await,
-                Side::Second => it.store.names().await,
-            };
-            match listed {
+            match store_id::list(it.side, it.store).await {
                 Ok(names) => self.listed.push(Listed { names, ..it }),
                 Err(error) => self.note(it.side, &error),
             }

@@ -233,3 +233,20 @@ async fn a_confirmation_leaves_an_empty_place_alone_if_the_store_is_known_to_be_
     assert_eq!(confirmed, Err(Hindrance::Empty(Side::First)));
     assert!(place.names().await.unwrap().is_empty());
 }
+
+#[tokio::test]
+async fn a_second_store_from_before_ids_gives_a_lease_and_can_be_taken_over_without_the_first() {
+    let ([old, _], [new, _]) = (both(0, 0), both(1, 50));
+    let upgraded = async || before(Due::UpgradeWithLeases, old, &mut Tenure::default()).await;
+    let [_, second] = upgraded().await;
+    let alone = [(Side::Second, &second)];
+    _ = Takeover::default().advance(alone, serving(old), LENGTH, Moment::now).await;
+    assert!(grants(&second, old).await);
+
+    let [_, second] = upgraded().await;
+    let (alone, own) = ([(Side::Second, &second)], Claimant::unstarted(new));
+    let words = Words { old_hosts_off: false, gone: Some(Side::First) };
+    takeover::confirm(alone, own, words, &[]).await.unwrap();
+    let advanced = Takeover::default().advance(alone, own, LENGTH, Moment::now).await;
+    assert!(matches!(advanced, Err(Hindrance::Waiting(_))), "{advanced:?}");
+}
