@@ -528,6 +528,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [An rpc node that reached only a follower of the log served an undone block](bugs/only-the-logs-leader-knew-the-head.md)
 - [Shared connections collapsed a node at its plain URL](bugs/shared-connections-collapsed-the-plain-url.md)
 - [A node that had to start over exited if its program had been installed again](bugs/starting-over-after-a-reinstall.md)
+- [The simulation reordered a stream when it ended a pause](bugs/the-simulation-reordered-a-stream.md)
 - [Three losses that a follower could not show](bugs/three-losses-that-a-witness-could-not-show.md)
 
 ### The archive and history

@@ -163,11 +163,16 @@ impl World {
         | Message::SealsRecorded { to, life, .. }
         | Message::Sources { to, life, .. } = message
         {
-            let node = &self.nodes[to];
+            let node = &mut self.nodes[to];
+            let paused_ms = node.until.paused_ms;
             if node.life != life {
                 return;
-            } else if now_ms < node.until.paused_ms {
-                return self.send_after(node.until.paused_ms - now_ms, message);
+            } else if now_ms < paused_ms {
+                // A stream keeps its order, even if the pause is ended early.
+                if let Message::Sources { .. } = message {
+                    node.sources.last_arrival_ms = node.sources.last_arrival_ms.max(paused_ms);
+                }
+                return self.send_after(paused_ms - now_ms, message);
             }
         }
         let election_ms = self.weather.log_away_until_ms.saturating_sub(now_ms);
