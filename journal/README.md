@@ -94,6 +94,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | --- | --- | --- |
 | [a-cache-before-the-allocator](a-cache-before-the-allocator.md) | Each thread reuses its last small blocks. jemalloc and snmalloc were no faster. |  |
 | [a-cheaper-trie](a-cheaper-trie.md) | An update works on 128 changes at a time. The counts of owners stay. |  |
+| [a-lost-site-at-a-high-rate](a-lost-site-at-a-high-rate.md) | Runs on 28 machines at three sites, before and after the changes to the links and the gate. |  |
 | [a-profile-guided-build](a-profile-guided-build.md) | A script builds with a profile. Link-time optimisation did not pay. |  |
 | [batch-signatures](batch-signatures.md) | Verifiers check signatures in batches, against the keys in the log. | The sum: [cheaper-verifiers](cheaper-verifiers.md) |
 | [buckets-that-split-later](buckets-that-split-later.md) | Buckets of 48 leaves keep a wallet under 150 bytes, at a cost to blocks in flight. | Overturned by [state-in-place](state-in-place.md) |
