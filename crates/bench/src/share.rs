@@ -83,7 +83,7 @@ impl Share {
         let own = banks * (number as usize - 1)..banks * number as usize;
         let own = cluster.banks.drain(own).collect();
         let others = std::mem::replace(&mut cluster.banks, own).into_iter();
-        // A generator listens to the first of each run of nodes, so this spreads the listeners.
+        // A generator listens to the first node of each site, so this spreads the listeners.
         let turn = (number as usize - 1) % cluster.rpc.len().max(1);
         cluster.rpc.rotate_left(turn);
         Ok(Apart { wallets: Some(wallets), other_banks: others.map(|bank| bank.name).collect() })

@@ -15,6 +15,6 @@ pub use fault::{Action, Fault, Pick, Unit};
 pub use flood::{Abuse, HeavyFlood};
 pub use load::{BadLeg, BurstKind, CallKind, EditKind, Load, SHUFFLE_SPREAD, Weights};
 pub use maintenance::{Maintenance, Task, Turns};
-pub use plan::{Phase, Population, System, Workload, WorkloadError};
+pub use plan::{Clients, Phase, Population, System, Workload, WorkloadError};
 pub use sites::Sites;
 pub use stock::{StockClientKind, StockUrl, StockWallets};

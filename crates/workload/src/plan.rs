@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use strum::{Display, EnumString, VariantArray};
 use toml::Value;
 
 use super::{
@@ -34,6 +35,7 @@ pub struct Workload {
     pub seed: u64,
     /// The longest wait for open outcomes after the last phase.
     pub drain: Duration,
+    pub clients: Clients,
     pub system: System,
     pub sites: Sites,
     pub population: Population,
@@ -45,6 +47,16 @@ pub struct Workload {
     /// Ill-behaved clients beside the load.
     pub floods: Vec<Abuse>,
     pub heavy_flood: HeavyFlood,
+}
+
+/// How the wallets that send in batches choose a node, and how soon they send again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Display, EnumString, VariantArray)]
+#[strum(serialize_all = "snake_case")]
+pub enum Clients {
+    /// They prefer whichever node answers soonest, and copy every send that is slow.
+    Impatient,
+    /// They go through a load balancer, and back off.
+    Patient,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -154,6 +166,7 @@ impl Workload {
         let workload = Self {
             seed: keys.get("seed", Seed, 1)?,
             drain: keys.get("drain_s", ANY_TIME, Duration::from_secs(60))?,
+            clients: keys.get("clients", Name::ANY, Clients::Impatient)?,
             system: System::read(keys.table("system")?)?,
             sites: Sites::read(keys.table("sites")?)?,
             stock: StockWallets::read(keys.table("stock")?)?,

@@ -172,16 +172,10 @@ impl Endpoints {
         Readiness::new(self.http.clone(), self.nodes.iter().map(|node| &node.url))
     }
 
-    /// The first usable node from `turn` on, of those that the caller `may_use`. One that does not work is
-    /// usable once in a while. If none works, a slow one takes whatever is `piling_up`, so that overload
-    /// stays open loop.
-    pub fn pick(
-        &self,
-        turn: usize,
-        piling_up: bool,
-        may_use: impl Fn(&usize) -> bool,
-    ) -> Option<usize> {
-        let nodes = || (turn..turn + self.count()).map(|node| node % self.count()).filter(&may_use);
+    /// The first usable node from `turn` on. One that does not work is usable once in a while.
+    /// If none works, a slow one takes whatever is `piling_up`, so that overload stays open loop.
+    pub fn pick(&self, turn: usize, piling_up: bool) -> Option<usize> {
+        let nodes = || (turn..turn + self.count()).map(|node| node % self.count());
         let some_work =
             nodes().any(|node| self.nodes[node].health.lock().0 == EndpointHealth::Works);
         let gap = if some_work { PROBE_GAP } else { LAST_RESORT_GAP };
@@ -255,7 +249,7 @@ impl Endpoints {
         timeout: Duration,
     ) -> Result<Vec<Option<T>>, CallError> {
         let node = loop {
-            match self.pick(self.turn.fetch_add(1, Relaxed), false, |_| true) {
+            match self.pick(self.turn.fetch_add(1, Relaxed), false) {
                 Some(node) => break node,
                 None => tokio::time::sleep(LAST_RESORT_GAP / 4).await,
             }
@@ -337,10 +331,9 @@ mod tests {
             *endpoints.nodes[node].health.lock() = (health, Instant::now() + READ_RETRY_TIMEOUT);
         };
         set(0, EndpointHealth::Slow);
-        assert_eq!(endpoints.pick(0, true, |_| true), Some(1));
-        assert_eq!(endpoints.pick(0, true, |node| *node == 0), Some(0), "the other is not ready");
+        assert_eq!(endpoints.pick(0, true), Some(1));
         set(1, EndpointHealth::Failing);
-        assert_eq!(endpoints.pick(1, false, |_| true), None);
-        assert_eq!(endpoints.pick(1, true, |_| true), Some(0));
+        assert_eq!(endpoints.pick(1, false), None);
+        assert_eq!(endpoints.pick(1, true), Some(0));
     }
 }

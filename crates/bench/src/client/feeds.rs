@@ -1,7 +1,6 @@
 //! What the clients listen to all through a run: outcomes, Harrowgate's head, and statements.
 
 use std::{
-    ops::Range,
     sync::{Arc, mpsc::Sender},
     time::Duration,
 };
@@ -28,6 +27,7 @@ use super::{
     harrowgate::{Head, UpdatePage},
     outcomes::{Message, Outcomes, Refusal},
     readiness::{Checks, Readiness},
+    sites,
     statements::{Round, Wanted},
 };
 use crate::history::{BankId, BlockReport, FirstResult, HeadRead, History, Time};
@@ -136,9 +136,9 @@ pub fn listen(
         let readiness = listener.readiness.clone();
         tasks.spawn(async move { readiness.watch(Checks::ADVISED, drop).await });
     }
-    for index in 0..listeners {
+    for nodes in sites::deal(&sites::of_rpc_nodes(&api.cluster), listeners) {
         let listener = Listener { sampled: std::mem::take(&mut sampled), ..listener.clone() };
-        tasks.spawn(listener.outcomes(index * nodes / listeners..(index + 1) * nodes / listeners));
+        tasks.spawn(listener.outcomes(nodes));
     }
     tasks.spawn(listener.clone().heads());
     tasks.spawn(listener.statements(opening.banks.iter().map(|(line, _)| *line).collect()));
@@ -151,10 +151,10 @@ impl Listener {
         self.news.send(news).ok();
     }
 
-    /// Takes turns at its own run of nodes. Neighbours often share a host, and listeners should not.
-    async fn outcomes(self, nodes: Range<usize>) {
+    /// Takes turns at its own nodes.
+    async fn outcomes(self, nodes: Vec<usize>) {
         let (mut next, mut patience) = (*self.reported.borrow() + 1, LAG_LIMIT);
-        for node in nodes.clone().cycle() {
+        for &node in nodes.iter().cycle() {
             // After a long absence, comparing the last few blocks is enough.
             next = next.max(self.reported.borrow().saturating_sub(8));
             let asked_from = next;
@@ -264,9 +264,9 @@ impl Listener {
         }
     }
 
-    async fn until_another_is_fitter(&self, node: usize, others: &Range<usize>) {
+    async fn until_another_is_fitter(&self, node: usize, others: &[usize]) {
         let may_use = |node| self.readiness.may_use(node);
-        while may_use(node) || !others.clone().any(may_use) {
+        while may_use(node) || !others.iter().copied().any(may_use) {
             sleep(POLL_GAP / 2).await;
         }
     }

@@ -1,4 +1,4 @@
-//! When a send that has had no answer also goes to a second node.
+//! When a patient client's send that has had no answer also goes to a second node.
 //!
 //! A copy costs the log as much as a new send. If copies went at a fixed delay, a chain whose answers
 //! took about that long would get every send twice, and become slower still. So the delay follows the
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::history::Time;
 
-const LEAST_DELAY: Duration = Duration::from_millis(250);
+const LEAST_DELAY: Duration = Duration::from_secs(1);
 /// The delay is this many usual answers.
 const USUAL_PER_DELAY: u32 = 3;
 /// One call in this many may be copied, and this many besides.
@@ -59,8 +59,8 @@ mod tests {
     fn the_delay_outgrows_answers_that_are_all_slow() {
         let mut hedging = Hedging::default();
         assert_eq!(hedging.delay(), LEAST_DELAY);
-        (0..200).for_each(|_| hedging.note_answer(Duration::from_millis(400)));
-        assert!(hedging.delay() > Duration::from_secs(1));
+        (0..200).for_each(|_| hedging.note_answer(Duration::from_millis(1_600)));
+        assert!(hedging.delay() > Duration::from_secs(4));
     }
 
     #[test]

@@ -12,6 +12,8 @@ mod hedging;
 mod outbox;
 pub mod outcomes;
 mod readiness;
+mod routing;
+mod sites;
 mod statements;
 mod stock;
 mod tokens;

@@ -1,9 +1,5 @@
 //! Gathers calls into batches, and repeats each call elsewhere until it has a definite answer.
 //!
-//! A send does not wait out a slow node: after [a delay](Hedging) it also goes to a second one, if later
-//! calls are being answered promptly, and at once if its node fails `/ready`. While every node is slow,
-//! as in an election, a copy would only add to the load.
-//!
 //! A call is only a number here. Its owner writes the JSON each time that it is sent, so a waiting
 //! call costs eight bytes.
 
@@ -15,22 +11,18 @@ use std::{
 
 use alloy_primitives::hex;
 use kestrel_crypto::Messages;
-use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::{runtime::Handle, sync::watch, task::JoinSet, time::sleep};
+use tokio::runtime::Handle;
 
 use super::{
     endpoints::{EndpointHealth, Endpoints, Reply, RpcError},
-    hedging::Hedging,
-    readiness::{Checks, Readiness},
+    routing::Router,
 };
-use crate::history::{Clock, Time};
+use crate::{
+    history::{Clock, Time},
+    workload::Clients,
+};
 
-/// A call with no definite answer for this long is sent again. One that is hedged waits out an election.
-const RESEND_AFTER: Duration = Duration::from_secs(1);
-const HEDGED_RESEND_AFTER: Duration = Duration::from_secs(3);
-/// How often a late request looks for a reason to be copied.
-const POLL: Duration = Duration::from_millis(25);
 /// The first copy's answer still counts for this long.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 const MAX_BATCH_CALLS: usize = 1000;
@@ -46,10 +38,8 @@ pub struct CallPolicy {
     pub max_requests: usize,
     /// Whether a call with no definite answer is repeated.
     pub persistent: bool,
-    /// Whether it is repeated early while later calls are answered promptly.
-    pub hedges: bool,
-    /// Whether it goes only to nodes that pass `/ready`, as it would through a load balancer.
-    pub is_balanced: bool,
+    /// Who sends it, if it is a send.
+    pub clients: Option<Clients>,
     pub is_definite: fn(&RpcError) -> bool,
 }
 
@@ -77,17 +67,12 @@ struct Waiting {
 
 pub struct Outbox<T> {
     endpoints: Arc<Endpoints>,
-    readiness: Arc<Readiness>,
-    _checking: JoinSet<()>,
+    router: Router,
     runtime: Handle,
     policy: CallPolicy,
     clock: Clock,
     waiting: VecDeque<Waiting>,
     requests: usize,
-    turn: usize,
-    /// When the newest request that was answered promptly was made, if calls are hedged.
-    prompt: watch::Sender<Time>,
-    hedging: Arc<Mutex<Hedging>>,
     reporter: mpsc::Sender<Report<T>>,
     reports: mpsc::Receiver<Report<T>>,
 }
@@ -96,24 +81,14 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
     /// Its requests will run on the present Tokio runtime.
     pub fn new(endpoints: Arc<Endpoints>, policy: CallPolicy, clock: Clock) -> Self {
         let (reporter, reports) = mpsc::channel();
-        let (waiting, prompt) = (VecDeque::new(), watch::Sender::new(Time::MIN));
-        let (readiness, mut checking) = (Arc::new(endpoints.readiness()), JoinSet::new());
-        if policy.is_balanced && endpoints.count() > 1 {
-            let readiness = readiness.clone();
-            checking.spawn(async move { readiness.watch(Checks::ADVISED, drop).await });
-        }
         Self {
+            router: Router::new(endpoints.clone(), policy.clients, clock),
             endpoints,
-            readiness,
-            _checking: checking,
             runtime: Handle::current(),
             policy,
             clock,
-            waiting,
+            waiting: VecDeque::new(),
             requests: 0,
-            turn: 0,
-            prompt,
-            hedging: Arc::default(),
             reporter,
             reports,
         }
@@ -182,9 +157,7 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
         if self.requests >= self.policy.max_requests {
             return None;
         }
-        let piling_up = self.waiting.len() >= MAX_BATCH_CALLS;
-        let node = self.endpoints.pick(self.turn, piling_up, |it| self.readiness.may_use(*it))?;
-        self.turn = node + 1;
+        let node = self.router.pick(self.waiting.len() >= MAX_BATCH_CALLS)?;
         let size = self.waiting.len().min(MAX_BATCH_CALLS);
         let mut calls = Vec::with_capacity(size);
         for _ in 0..size {
@@ -212,10 +185,7 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
         self.requests += 1;
         let (endpoints, token) = (self.endpoints.clone(), self.policy.token.clone());
         let (reporter, clock, asked) = (self.reporter.clone(), self.clock, self.clock.now());
-        let (prompt, hedging) = (self.prompt.subscribe(), self.hedging.clone());
-        let (readiness, count) = (self.readiness.clone(), calls.len());
-        let resend_after = if self.policy.hedges { HEDGED_RESEND_AFTER } else { RESEND_AFTER };
-        hedging.lock().note_sent(count, asked);
+        let until_overdue = self.router.until_overdue(node, calls.len());
         // A report fails to send only when the run is over.
         self.runtime.spawn(async move {
             let mut body = write(&calls);
@@ -223,19 +193,10 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
             let batch = (body.into(), calls.len());
             let mut post =
                 std::pin::pin!(endpoints.post(node, token.as_deref(), batch, GIVE_UP_AFTER));
-            let overtaken = async {
-                let delay = hedging.lock().delay();
-                let is_overtaken = || clock.now() - asked >= delay && *prompt.borrow() > asked;
-                sleep(4 * POLL).await;
-                while readiness.may_use(node) && !(is_overtaken() && hedging.lock().may_copy(count))
-                {
-                    sleep(POLL).await;
-                }
-            };
             let timely = tokio::select! {
                 biased;
                 replies = &mut post => Ok(replies),
-                _ = tokio::time::timeout(resend_after, overtaken) => Err(()),
+                () = until_overdue => Err(()),
             };
             let overdue = timely.is_err();
             let replies = match timely {
@@ -273,7 +234,7 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
             match report {
                 Report::Failed { node, calls, doubt, health } => {
                     self.requests -= 1;
-                    self.endpoints.judge(node, health);
+                    self.router.judge(node, health);
                     calls.into_iter().for_each(|call| self.repeat(call, node, doubt, &mut hear));
                 }
                 Report::Replies { node, asked, at, replies, overdue } => {
@@ -281,7 +242,7 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
                     let mut health = EndpointHealth::Failing;
                     // A prompt refusal does not show that a copy of a slow send would fare better.
                     let is_shed = |it: &Reply<T>| it.error.as_ref().is_some_and(|e| e.is_shed());
-                    let hedges = self.policy.hedges && !replies.iter().all(is_shed);
+                    let is_comparable = !replies.iter().all(is_shed);
                     for Reply { id: call, result, error } in replies {
                         match error {
                             Some(error) if !self.is_definite(&error) => {
@@ -297,29 +258,16 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
                             }
                         }
                     }
-                    if hedges && health == EndpointHealth::Works {
-                        health = self.compare(asked, at);
+                    if is_comparable && health == EndpointHealth::Works {
+                        health = self.router.compare(asked, at);
                     }
                     // A node that is cut off may answer some queries, but it can take no send.
                     if self.policy.persistent {
-                        self.endpoints.judge(node, health);
+                        self.router.judge(node, health);
                     }
                 }
             }
         }
-    }
-
-    /// Notes a definite answer. Its node is slow if it came late, and after that of a later request.
-    fn compare(&self, asked: Time, at: Time) -> EndpointHealth {
-        let mut hedging = self.hedging.lock();
-        let delay = hedging.delay();
-        hedging.note_answer(at - asked);
-        if at - asked < delay {
-            self.prompt.send_modify(|newest| *newest = asked.max(*newest));
-        } else if *self.prompt.borrow() > asked + delay / 2 {
-            return EndpointHealth::Slow;
-        }
-        EndpointHealth::Works
     }
 
     fn repeat(&mut self, call: u32, node: usize, doubt: bool, hear: &mut impl FnMut(Heard<T>)) {

@@ -50,8 +50,7 @@ impl Banks {
                 token: Some(bank.token.as_str().into()),
                 max_requests: MAX_REQUESTS_PER_BANK,
                 persistent: true,
-                hedges: false,
-                is_balanced: false,
+                clients: None,
                 is_definite: RpcError::is_verdict,
             };
             Outbox::new(ledger.clone(), policy, clock)

@@ -3,6 +3,7 @@
 
 mod allocations;
 mod arrivals;
+mod backoff;
 mod banks;
 mod bursts;
 mod calls;

@@ -81,7 +81,12 @@ impl Player {
             .map(|rank| Vec::with_capacity(lines / (rank + 1)))
             .collect();
         Self {
-            wallets: Wallets::new(rpc, clock, &history, SmallRng::from_rng(&mut seeds)),
+            wallets: Wallets::new(
+                (rpc, clock),
+                workload.clients,
+                &history,
+                SmallRng::from_rng(&mut seeds),
+            ),
             statements_reach: Time::MIN,
             clock,
             bad: BadAllocations::default(),

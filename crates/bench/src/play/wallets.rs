@@ -13,10 +13,9 @@ use kestrel_protocol::{Reason, TxHash};
 use rand::rngs::SmallRng;
 
 use super::{
-    Signer,
+    Signer, backoff,
     calls::{StatusReply, read_answer, read_status, unsigned},
     nonces::Nonces,
-    payer::GUIDES_PAUSE,
     polling::Polling,
     stock::{Stock, StockSend},
     timers::Timers,
@@ -30,6 +29,7 @@ use crate::{
         AdmissionRefusal, AllocationId, Answer, Block, Clock, DeadlineHeard, FirstResult, History,
         Inclusion, Payment, Poll, Resend, Status, Time, Tx, TxId, WalletId,
     },
+    workload::Clients,
 };
 
 const SEND: &str = "eth_sendRawTransaction";
@@ -49,6 +49,8 @@ struct Tracked {
     resends_shed: bool,
     /// It is in that pause.
     is_pausing: bool,
+    /// The copies that may have been accepted: those under way, and those whose answers were lost.
+    unanswered: u16,
     /// The wallet is waiting for it.
     open: bool,
     /// Its leg, if any, has a unit claimed.
@@ -67,7 +69,7 @@ pub type Signed = Vec<(TxId, TxHash)>;
 
 enum Task {
     Send(TxId),
-    SendShed(TxId),
+    SendShed { tx: TxId, shed: Time },
     Resend { tx: TxId, node: u16 },
 }
 
@@ -99,6 +101,7 @@ pub struct Wallets {
     pub stock: Option<Stock>,
     /// For the payments that begin from now on.
     pub resends_shed: bool,
+    clients: Clients,
     signer: Arc<Signer>,
     /// Network threads sign. Each reports a hash here before any node can have heard of it.
     signed: (mpsc::Sender<Signed>, mpsc::Receiver<Signed>),
@@ -120,24 +123,29 @@ fn bucket(hash: &TxHash) -> u64 {
 }
 
 impl Wallets {
-    pub fn new(rpc: &Arc<Endpoints>, clock: Clock, history: &History, rng: SmallRng) -> Self {
+    pub fn new(
+        (rpc, clock): (&Arc<Endpoints>, Clock),
+        clients: Clients,
+        history: &History,
+        rng: SmallRng,
+    ) -> Self {
         let policy = |max_requests, persistent, is_definite| CallPolicy {
             token: None,
             max_requests,
             persistent,
-            hedges: false,
-            is_balanced: false,
+            clients: None,
             is_definite,
         };
         let refuses: fn(&RpcError) -> bool =
             |e| e.is_verdict() || e.is_shed() || e.code == RpcError::BUSY || e.is_already_known();
-        let sending = CallPolicy { hedges: true, is_balanced: true, ..policy(256, true, refuses) };
+        let sending = CallPolicy { clients: Some(clients), ..policy(256, true, refuses) };
         Self {
             counts: Counts::default(),
             polling: Polling::new(rng, clock.now()),
             leg_ends: Vec::new(),
             stock: None,
             resends_shed: false,
+            clients,
             signer: Arc::default(),
             signed: mpsc::channel(),
             nonces: Nonces::new(&history.nonces),
@@ -169,6 +177,8 @@ impl Wallets {
             premium: self.premiums.get(&sender).copied().unwrap_or(0),
             scheduled,
             sent: None,
+            copies: 0,
+            times_shed: 0,
             answer: None,
             in_doubt: false,
             refusing: None,
@@ -223,12 +233,14 @@ impl Wallets {
             raws
         };
         let prepare = |id| {
-            let tx = &mut history.txs[id as usize];
-            if tx.answer.is_some() || self.tracked[id as usize].decided {
+            let (tx, tracked) = (&mut history.txs[id as usize], &mut self.tracked[id as usize]);
+            if tx.answer.is_some() || tracked.decided {
                 return None;
             }
             let is_first = tx.sent.is_none();
             tx.sent.get_or_insert(now);
+            tx.copies = tx.copies.saturating_add((!is_first).into());
+            tracked.unanswered = tracked.unanswered.saturating_add(1);
             Some((history.dev_wallet_of(id), unsigned(history, id), is_first))
         };
         self.sends.flush_later(SEND, prepare, sign.clone());
@@ -263,10 +275,14 @@ impl Wallets {
     pub fn receive(&mut self, history: &mut History, now: Time) {
         let mut sends = Vec::new();
         self.sends.receive(|heard| sends.push(heard));
-        sends.retain(|heard| !self.pauses_after(history, heard));
-        self.receive_stock(history, now, &mut sends);
+        sends.retain(|heard| {
+            self.count_copy(history, heard);
+            !self.pauses_after(history, heard)
+        });
+        let stocks = self.receive_stock(history, now);
+        stocks.iter().for_each(|heard| self.count_copy(history, heard));
         self.learn_hashes(history);
-        for heard in sends {
+        for heard in sends.into_iter().chain(stocks) {
             match heard {
                 Heard::Nothing { call, doubt } => history.txs[call as usize].in_doubt |= doubt,
                 Heard::Answer { call, node, at, result, .. } => {
@@ -289,29 +305,52 @@ impl Wallets {
         }
     }
 
-    /// Whether this is a shed send that its wallet will repeat, and so no answer yet.
+    fn count_copy(&mut self, history: &mut History, heard: &Heard<B256>) {
+        let (Heard::Answer { call, .. } | Heard::Nothing { call, doubt: false }) = *heard else {
+            return;
+        };
+        let unanswered = &mut self.tracked[call as usize].unanswered;
+        *unanswered = unanswered.saturating_sub(1);
+        if matches!(heard, Heard::Answer { result: Err(error), .. } if error.is_shed()) {
+            let times_shed = &mut history.txs[call as usize].times_shed;
+            *times_shed = times_shed.saturating_add(1);
+        }
+    }
+
+    /// Whether this copy was turned away unjudged, and its wallet will send the same bytes again. Even one that
+    /// gives up shed sends must do so while another copy may have been accepted, since that has its nonce.
     fn pauses_after(&mut self, history: &mut History, heard: &Heard<B256>) -> bool {
         let Heard::Answer { call: id, at, result: Err(error), .. } = heard else { return false };
-        let tracked = &mut self.tracked[*id as usize];
-        if !(tracked.resends_shed && error.is_shed()) {
+        let (tx, tracked) = (history.tx(*id), &mut self.tracked[*id as usize]);
+        let is_unjudged = error.is_shed() || error.code == RpcError::BUSY;
+        if !(tracked.resends_shed && error.is_shed() || tracked.unanswered > 0 && is_unjudged) {
             return false;
         }
         // Several copies of one send may be shed, and one may be after another was accepted.
-        if history.tx(*id).answer.is_none() && !std::mem::replace(&mut tracked.is_pausing, true) {
-            history.resent_after_shed.insert(*id, *at);
-            self.timers.set(*at + GUIDES_PAUSE, Task::SendShed(*id));
+        if tx.answer.is_none() && !std::mem::replace(&mut tracked.is_pausing, true) {
+            let task = Task::SendShed { tx: *id, shed: *at };
+            self.timers.set(*at + backoff::pause(self.clients, tx.sender, tx.times_shed), task);
         }
         true
     }
 
     /// The generator settles each send that got no definite answer, unless its wallet repeats it.
-    fn receive_stock(&mut self, history: &mut History, now: Time, sends: &mut Vec<Heard<B256>>) {
-        let Some(stock) = &mut self.stock else { return };
+    fn receive_stock(&mut self, history: &mut History, now: Time) -> Vec<Heard<B256>> {
+        let mut sends = Vec::new();
+        let Some(stock) = &mut self.stock else { return sends };
         stock.read(history, now);
         for StockSend { tx: call, node, at, answer, is_repeated } in stock.receive(history) {
+            // Each copy of a stock wallet's is counted as it ends.
+            let is_shed_again =
+                is_repeated && matches!(&answer, Err(Failure::Rpc(it)) if it.is_shed());
+            let unanswered = &mut self.tracked[call as usize].unanswered;
+            *unanswered = unanswered.saturating_add((!is_shed_again).into());
             let result = match answer {
                 Ok(hash) => Ok(hash),
-                Err(Failure::Rpc(error)) if is_repeated && error.is_shed() => {
+                Err(_) if is_shed_again => {
+                    let Tx { copies, times_shed, .. } = &mut history.txs[call as usize];
+                    (*copies, *times_shed) =
+                        (copies.saturating_add(1), times_shed.saturating_add(1));
                     history.resent_after_shed.insert(call, at);
                     continue;
                 }
@@ -319,7 +358,10 @@ impl Wallets {
                     Err(error)
                 }
                 Err(failure) => {
-                    if !is_repeated {
+                    if is_repeated {
+                        let copies = &mut history.txs[call as usize].copies;
+                        *copies = copies.saturating_add(1);
+                    } else {
                         self.sends.push(call, Some(node));
                     }
                     sends.push(Heard::Nothing { call, doubt: !matches!(failure, Failure::Unsent) });
@@ -328,6 +370,7 @@ impl Wallets {
             };
             sends.push(Heard::Answer { call, node, asked: at, at, result });
         }
+        sends
     }
 
     fn receive_statuses(&mut self, history: &mut History) {
@@ -357,9 +400,12 @@ impl Wallets {
     fn run(&mut self, history: &mut History, task: Task, now: Time) {
         match task {
             Task::Send(tx) => self.send(history, tx, now),
-            Task::SendShed(tx) => {
+            Task::SendShed { tx, shed } => {
                 self.tracked[tx as usize].is_pausing = false;
-                self.sends.push(tx, None);
+                if history.tx(tx).answer.is_none() {
+                    history.resent_after_shed.insert(tx, shed);
+                    self.sends.push(tx, None);
+                }
             }
             Task::Resend { tx, node } => self.resends.push(tx, Some(node.into())),
         }
@@ -383,6 +429,7 @@ impl Wallets {
             return;
         }
         if let Answer::NotAccepted(refusal) = answer {
+            tx.in_doubt = tracked.unanswered > 0;
             self.counts.refused += 1;
             self.close(history, id, false);
             self.give_up(history, id, refusal == AdmissionRefusal::NonceTooLow);

@@ -72,6 +72,8 @@ fn add_transactions(history: &mut History) {
             premium: 0,
             scheduled,
             sent,
+            copies: 0,
+            times_shed: 0,
             answer,
             in_doubt,
             refusing,

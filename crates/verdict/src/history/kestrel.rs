@@ -92,6 +92,9 @@ pub struct Tx {
     pub scheduled: Time,
     /// Just before its first copy left.
     pub sent: Option<Time>,
+    /// How many times it was sent again while it had no answer, and how many copies were shed.
+    pub copies: u16,
+    pub times_shed: u16,
     /// The first definite answer, or a later acceptance.
     pub answer: Option<(Time, Answer)>,
     /// Some copy got no definite answer, so it may be accepted whatever another copy was told.

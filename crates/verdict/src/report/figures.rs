@@ -18,6 +18,7 @@ use super::{
     spread::{WINDOW_S, worst_window},
     stages::{self, SlowPayment, Stage},
     stock::WalletFigures,
+    timeline::{self, Second},
 };
 use crate::{
     check::Violation,
@@ -67,6 +68,9 @@ pub struct Report {
     #[serde(flatten)]
     pub run: Figures,
     pub phases: Vec<Figures>,
+    /// Time 0, in Unix seconds.
+    pub started_at_s: f64,
+    pub timeline: Vec<Second>,
     pub bursts: Vec<BurstFigures>,
     /// How often blocks missed their deadlines, on a chain that has them.
     pub misses: Option<usize>,
@@ -96,6 +100,8 @@ pub struct Figures {
     /// Refused by a block.
     pub refused: usize,
     pub not_accepted: usize,
+    /// Those of which some copy was shed, even if another was accepted.
+    pub shed: usize,
     pub unexplained_refusals: usize,
     pub open: usize,
     pub legs_settled: usize,
@@ -201,8 +207,8 @@ impl Report {
         spans.dedup();
         let figures =
             || spans.par_iter().map(|(sent, length)| facts.figures(sent, *length)).collect();
-        let (mut phases, wait_breakdown): (Vec<_>, _) =
-            rayon::join(figures, || stages::breakdown(history));
+        let (mut phases, (wait_breakdown, timeline)): (Vec<_>, _) =
+            rayon::join(figures, || (stages::breakdown(history), facts.timeline(zero)));
         let run = if phases.len() > 1 { phases.remove(0) } else { phases[0].clone() };
         let commits = commits::first_heard(history, zero);
         // Empty blocks go on before and after the span in which proofs were counted.
@@ -217,6 +223,8 @@ impl Report {
             max_commit_gap_s: commits::longest_gap(&commits).as_secs_f64(),
             bursts: bursts::figures(history, &facts.fates, zero),
             wait_breakdown,
+            started_at_s: zero.ms() as f64 / 1e3,
+            timeline,
             unexplained_examples: facts.unexplained_examples(),
             legs_without_allocation: history.legs_without_allocation,
             status_queries: history.polls.len(),
@@ -313,6 +321,7 @@ impl Facts<'_> {
             revoke_p99_s: edits.revocations.p99_s,
             offered,
             not_accepted,
+            shed: txs().filter(|(tx, _)| tx.times_shed > 0).count(),
             worst_window_p99_s,
             worst_window_start_s,
             slow_payment,
@@ -330,6 +339,13 @@ impl Facts<'_> {
             refusals,
             edits,
         }
+    }
+
+    fn timeline(&self, zero: Time) -> Vec<Second> {
+        let txs = self.history.txs.iter().zip(&self.fates);
+        let txs = txs.filter(|(tx, _)| self.history.burst_of(tx).is_none());
+        let txs = txs.map(|(tx, fate)| (tx, fate, self.wait(tx, fate)));
+        timeline::by_second(txs, zero, self.workload.duration())
     }
 
     fn waits_for_expired(&self, sent: &Range<Time>) -> Spread {

@@ -11,6 +11,7 @@ mod spread;
 mod stages;
 mod stock;
 mod text;
+mod timeline;
 mod usage;
 
 pub use event::Event;

@@ -191,8 +191,9 @@ impl Report {
             self.legs_without_allocation,
         );
         let in_doubt = ("a send was in doubt for a time", self.sends_in_doubt as u64);
+        let shed = ("a send was shed at least once", self.run.shed as u64);
         let notes = self.notes.iter().map(|(note, count)| (note.as_str(), *count));
-        let notes = notes.chain([unplaced, in_doubt]).filter(|(_, count)| *count > 0);
+        let notes = notes.chain([unplaced, in_doubt, shed]).filter(|(_, count)| *count > 0);
         remarks.extend(notes.map(|(note, count)| format!("{count} × {note}")));
         if !remarks.is_empty() {
             writeln!(f, "\nRemarks\n  {}", remarks.join("\n  "))?;
