@@ -51,6 +51,8 @@ impl Input {
 pub struct Inputs {
     pub log: mpsc::Receiver<LogInput>,
     ledger: mpsc::Receiver<LedgerUpdate>,
+    /// What the ledger's feed has brought, whether or not the role has taken it yet.
+    pub heard: Heard,
     /// Takes the head to upgrade, until that has been asked for.
     to_upgrade: Option<oneshot::Sender<Arc<Block>>>,
     upgraded: mpsc::Receiver<Arc<Block>>,
@@ -89,7 +91,7 @@ impl Inputs {
         let (feed, (judged, fate)) = (net.ledger_feed(from, params), watch::channel(fate));
         let checks = (witness.clone(), watchdog.log_gate(), Keeper::spawn(node));
         let heard = Heard::serve(&node.net);
-        tokio::spawn(pass_on_updates(feed, checks, guard, judged, heard, updates));
+        tokio::spawn(pass_on_updates(feed, checks, guard, judged, heard.clone(), updates));
 
         let ((to_upgrade, last), (done, upgraded)) = (oneshot::channel(), mpsc::channel(1));
         let node = node.clone();
@@ -103,6 +105,7 @@ impl Inputs {
         Self {
             log,
             ledger,
+            heard,
             to_upgrade: Some(to_upgrade),
             upgraded,
             sealed: Arc::default(),

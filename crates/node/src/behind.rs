@@ -1,27 +1,31 @@
 //! Noticing that a follower is behind its peers. A commit proves that they have executed its block.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 /// A node is behind once it has known of a commit for this long without having that block.
 const BEHIND_AFTER: Duration = Duration::from_secs(3);
 
-/// A commit that this node has yet to reach, and when it heard of it.
+/// The commits that this node has yet to reach, and when it heard of each. Of those that are overdue it
+/// keeps only the last.
 #[derive(Debug, Default)]
-pub struct Awaited {
-    commit: Option<(u64, Instant)>,
-    was_overdue: bool,
-}
+pub struct Awaited(VecDeque<(u64, Instant)>);
 
 impl Awaited {
-    /// Once overdue, it stays so until a commit is reached in time.
     pub fn is_overdue(&mut self, head: u64, committed: u64, now: Instant) -> bool {
-        let is_late = self.commit.is_some_and(|(_, at)| now - at >= BEHIND_AFTER);
-        let is_reached = self.commit.take_if(|(number, _)| *number <= head).is_some();
-        if committed > head {
-            self.commit.get_or_insert((committed, now));
+        let (commits, is_late) =
+            (&mut self.0, |(_, at): &(u64, Instant)| now - *at >= BEHIND_AFTER);
+        commits.iter_mut().for_each(|(number, _)| *number = committed.min(*number));
+        commits.retain(|(number, _)| *number > head);
+        if committed > commits.back().map_or(head, |(last, _)| *last) {
+            commits.push_back((committed, now));
         }
-        self.was_overdue = committed > head && (is_late || (self.was_overdue && !is_reached));
-        self.was_overdue
+        while commits.get(1).is_some_and(is_late) {
+            commits.pop_front();
+        }
+        commits.front().is_some_and(is_late)
     }
 }
 
@@ -42,6 +46,12 @@ mod tests {
     fn a_node_that_is_always_a_moment_late_or_has_no_new_commit_is_not_behind() {
         assert_eq!(verdicts([(0, 1), (1, 2), (2, 3), (3, 4), (4, 5)]), [false; 5]);
         assert_eq!(verdicts([(7, 7); 5]), [false; 5]);
+    }
+
+    #[test]
+    fn a_commit_is_overdue_after_the_same_time_while_the_node_still_works_on_earlier_ones() {
+        let heads = [(0, 1), (0, 2), (1, 3), (1, 4), (1, 5)];
+        assert_eq!(verdicts(heads), [false, false, false, false, true]);
     }
 
     #[test]

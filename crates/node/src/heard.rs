@@ -47,6 +47,11 @@ impl Heard {
         heard
     }
 
+    /// The number of Harrowgate's head, or 0 if nothing has been heard.
+    pub fn number(&self) -> u64 {
+        self.0.lock().map_or(0, |(head, _)| head.number)
+    }
+
     pub fn note(&self, head: Heartbeat) {
         *self.0.lock() = Some((head, Instant::now()));
     }

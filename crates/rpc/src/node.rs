@@ -71,6 +71,7 @@ async fn follow_and_serve(node: Node) -> anyhow::Result<()> {
 
     // Each stage is a thread, with a bounded queue to the next.
     let arrivals = Arrivals::before(&mut inputs.log, &parts, node.net.name());
+    let heard = inputs.heard.clone();
     let (turns, taken) = mpsc::sync_channel(QUEUED_TURNS);
     let driver = Driver { progress: sync.progress.clone(), chain, inputs, questions, turns };
     let (writer, encoding, storing) = writer::stages(&parts, checkpoints, debts);
@@ -91,7 +92,7 @@ async fn follow_and_serve(node: Node) -> anyhow::Result<()> {
                 () = front => {}
                 never = backend.reads.keep_filters() => never,
                 never = backend.reads.report_pipeline(&node.health) => never,
-                never = syncing::watch(blocks, sync, load, &node.health) => never,
+                never = syncing::watch(blocks, sync, load, &heard, &node.health) => never,
                 never = peer_heads::watch(blocks, sync, &node.net) => never,
                 never = shedding::watch(load, sync, &node.net, &node.health) => never,
             }
