@@ -252,6 +252,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | [splitting-the-rpc-node](splitting-the-rpc-node.md) | The node is split by job, and the half that faces wallets asks the chain only through one batched backend. |  |
 | [suggested-prices](suggested-prices.md) | Suggested prices change with time, so a payment that is signed again has a new hash. |  |
 | [the-client-keeps-the-bytes](the-client-keeps-the-bytes.md) | Ship transports for viem, ethers and web3.py, since only a client can tell a retry from a second payment or the next poll. |  |
+| [the-gate-when-a-site-is-lost](the-gate-when-a-site-is-lost.md) | Sends wait out an election in the order of their arrival, a batch takes one trip to the log, and nothing that the gate does while it sheds leaves room unused. |  |
 | [the-head-beside-a-send](the-head-beside-a-send.md) | A node that is behind holds a failing read of the head, and answers it beside a send. |  |
 | [the-send-path](the-send-path.md) | The roofline of a send and of the generator, cheaper recovery, and several generators. |  |
 | [turned-away-under-faults](turned-away-under-faults.md) | Why wallets were turned away or refused after faults, and which of that was right. |  |

@@ -4,8 +4,9 @@
 //! [`Ticket`] is dropped, and one further on that the caller measures. Each has a [`Window`].
 //!
 //! While they are full, callers that ask for little still get in through a [`Lane`]. The others
-//! first wait a moment, since a queue also fills in an election or a burst. Once such a wait has
-//! been in vain, the gate is shedding, and turns them away at once.
+//! first wait a moment, in the order of their arrival, since a queue also fills in an election or a
+//! burst. Once such a wait has been in vain, the gate is shedding, and turns all but one away at once.
+//! `journal/the-gate-when-a-site-is-lost.md` has the figures.
 
 mod lane;
 mod rate;
@@ -14,7 +15,7 @@ mod shedding;
 mod shortfall;
 mod window;
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -33,7 +34,7 @@ use crate::Caller;
 
 /// This many groups of a request get in together or not at all. A request is answered whole, so if
 /// each got a little in, all that are shed would wait for that, and their callers would send again.
-const TOGETHER: usize = 16;
+pub const TOGETHER: usize = 16;
 /// One in this many units of the capacity can be had only through the lane.
 const KEPT_FOR_LANE: usize = 16;
 /// How often the first in line looks for room.
@@ -42,13 +43,15 @@ const POLL: Duration = Duration::from_millis(5);
 const SERVICE_SPAN: Duration = Duration::from_millis(2_500);
 /// A service that takes longer than this is itself taken for a queue.
 const LONGEST_SERVICE: Duration = Duration::from_secs(2);
+/// A stall is forgotten once no request has waited for this long. Those that did have been served by then.
+const STALL_MEMORY: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug)]
 pub struct GateShape {
     /// How long work may queue between the gate and the end of its ticket. While the gate is
     /// shedding it allows half of that, since the queue then stands and does not just peak.
     pub delay: Duration,
-    /// How long a request may wait for room, while the gate is not shedding.
+    /// How long a request may wait for room.
     pub patience: Duration,
     /// Up to this rate, a delay is a fault and no overload, so turning work away would not help.
     pub light_per_s: f64,
@@ -68,11 +71,20 @@ struct State {
     window: Window,
     /// The quickest service in this span and in the one before, and when this one began.
     quickest: ([Option<Duration>; 2], Instant),
+    /// The units that were served, and the same times the services that each waited for.
+    services: [Rate; 2],
     offered: Rate,
     admitted: Rate,
     lane: Lane,
     shedding: Shedding,
+    /// The requests that wait for room.
+    waiting: usize,
+    /// The longest standstill of the gate's own queue that they have met, and when one last waited.
+    stall: (Duration, Instant),
 }
+
+/// A request that waits for room.
+struct Waiter<'a>(&'a Mutex<State>);
 
 /// One request at the gate.
 pub struct Visit<'a> {
@@ -97,10 +109,13 @@ impl Gate {
             left: 0,
             window: Window::default(),
             quickest: ([None; 2], now),
+            services: Default::default(),
             offered: Rate::default(),
             admitted: Rate::default(),
             lane: Lane::new(now),
             shedding: Shedding::default(),
+            waiting: 0,
+            stall: (Duration::ZERO, now),
         };
         Self { state: Arc::new(state.into()), line: Default::default() }
     }
@@ -110,8 +125,12 @@ impl Gate {
         let (caller, mut state, now) = (caller.clone(), self.state.lock(), Instant::now());
         state.offered.add(units, now);
         caller.usages().iter().for_each(|usage| usage.add_writes(units, now));
-        let until = if state.shedding.goes_on(now) { now } else { now + state.shape.patience };
-        Visit { gate: self, caller, units, until }
+        Visit { gate: self, caller, units, until: now + state.shape.patience }
+    }
+
+    /// The work now goes elsewhere, so its earlier [services](Ticket::note_service) say nothing of the distance.
+    pub fn forget_distance(&self) {
+        self.state.lock().quickest = ([None; 2], Instant::now());
     }
 }
 
@@ -119,38 +138,58 @@ impl Visit<'_> {
     /// Gives a ticket to as many of `groups` as have room, in order. None means that they are shed.
     /// `room_ahead` says how many more units the queue further on can take.
     pub async fn enter(&self, groups: &[usize], room_ahead: impl Fn() -> usize) -> Vec<Ticket> {
-        let try_now = || {
-            let (room_ahead, state) = (room_ahead(), &self.gate.state);
-            let count = state.lock().let_in(&self.caller, groups, room_ahead, Instant::now());
-            let ticket = |&units: &usize| Ticket { state: state.clone(), units };
+        let try_now = |is_first: bool| {
+            let (room_ahead, shared) = (room_ahead(), &self.gate.state);
+            let mut state = shared.lock();
+            // Whoever passes those that wait makes their wait longer, until it is in vain.
+            let room_ahead = if is_first || state.waiting == 0 { room_ahead } else { 0 };
+            let count = state.let_in(&self.caller, groups, room_ahead, Instant::now());
+            let ticket = |&units: &usize| Ticket { state: shared.clone(), units };
             Vec::from_iter(groups[..count].iter().map(ticket))
         };
-        let mut tickets = try_now();
-        if tickets.is_empty() && !groups.is_empty() && Instant::now() < self.until {
-            let in_line = async {
+        let mut tickets = try_now(false);
+        if tickets.is_empty()
+            && !groups.is_empty()
+            && let Some(_waiter) = Waiter::join(&self.gate.state)
+        {
+            let mut in_line = pin!(async {
                 let _first = self.gate.line.lock().await;
-                tickets = try_now();
+                tickets = try_now(true);
                 while tickets.is_empty() {
                     sleep(POLL).await;
-                    tickets = try_now();
+                    tickets = try_now(true);
                 }
-            };
-            let mut in_line = std::pin::pin!(in_line);
-            // At a high rate an election's backlog is more than the capacity, and the rest waits here.
-            if timeout_at(self.until, &mut in_line).await.is_err() {
-                let owed = self.gate.state.lock().stall();
-                timeout_at(self.until + owed, in_line).await.ok();
+            });
+            let mut until = self.until;
+            while timeout_at(until, &mut in_line).await.is_err() {
+                until = self.until + self.stall();
+                if until <= Instant::now() {
+                    break;
+                }
             }
         }
         tickets
     }
 
-    /// Notes that some of this request was turned away. Returns the [distance](Ticket::note_service).
-    pub fn note_shed(&self) -> Duration {
+    /// How much longer than usual work may wait, because it is behind the backlog of a stall.
+    pub fn stall(&self) -> Duration {
+        self.gate.state.lock().stall(Instant::now())
+    }
+
+    /// How long one [service](Ticket::note_service) takes at best.
+    pub fn distance(&self) -> Duration {
+        self.gate.state.lock().service()
+    }
+
+    /// Notes that some of this request was turned away.
+    pub fn note_shed(&self) {
         self.caller.note_shed(self.units);
         let (mut state, now) = (self.gate.state.lock(), Instant::now());
+        if !state.shedding.goes_on(now) {
+            let (own, service, stall) = (state.fill(now), state.service(), state.stall(now));
+            tracing::info!(?own, ?service, ?stall, "the gate has begun to shed");
+        }
         state.shedding.note(self.weight(now), now);
-        state.service()
     }
 
     /// Whether an earlier request of the same user may have just been turned away, wherever it came from.
@@ -161,6 +200,24 @@ impl Visit<'_> {
 
     fn weight(&self, now: Instant) -> Weight {
         Weight { rank: self.caller.rank_in_writes(now), units: self.units }
+    }
+}
+
+impl<'a> Waiter<'a> {
+    /// While the gate is shedding, only one may wait. Without that one, a request that is larger than the
+    /// window would always be cut short, and so keep the gate shedding.
+    fn join(shared: &'a Mutex<State>) -> Option<Self> {
+        let state = &mut *shared.lock();
+        (state.waiting == 0 || !state.shedding.goes_on(Instant::now())).then(|| {
+            state.waiting += 1;
+            Self(shared)
+        })
+    }
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        self.0.lock().waiting -= 1;
     }
 }
 
@@ -194,9 +251,11 @@ impl State {
         self.quickest.0.into_iter().flatten().min().unwrap_or_default()
     }
 
-    /// How long the gate's own queue has stood still, if that may be why there is no room.
-    fn stall(&self) -> Duration {
-        if self.inside() > self.shape.capacity / 2 { self.window.owed() } else { Duration::ZERO }
+    /// An overload has no excuse, so shedding ends it.
+    fn stall(&self, now: Instant) -> Duration {
+        let (stall, waited_at) = self.stall;
+        let is_over = now - waited_at > STALL_MEMORY || self.shedding.goes_on(now);
+        if is_over { Duration::ZERO } else { stall }
     }
 
     fn inside(&self) -> usize {
@@ -208,25 +267,42 @@ impl State {
         if self.offered.per_s(now) <= self.shape.light_per_s {
             return usize::MAX;
         }
-        let (service, is_shedding) = (self.service(), self.shedding.goes_on(now));
-        let delay = self.shape.delay / if is_shedding { 2 } else { 1 };
-        // Work that just misses one trip to a distant site waits for the next.
-        let own = self.window.fill(delay + 2 * service, is_shedding, now);
+        let own = self.fill(now);
+        if self.waiting > 0 {
+            // The queue also falls short of its pace while it is starved for the sake of the one ahead.
+            let is_full = own.room() == 0 || self.inside() > self.shape.capacity / 2;
+            let owed = if is_full { self.window.owed() } else { Duration::ZERO };
+            self.stall = (owed.max(self.stall(now)), now);
+        }
         // What is inside will join the queue ahead, apart from what the distance always keeps on its way.
-        let on_its_way = (self.admitted.per_s(now) * service.as_secs_f64()) as usize;
+        let on_its_way = (self.admitted.per_s(now) * self.service().as_secs_f64()) as usize;
         own.room().min(room_ahead.saturating_sub(self.inside().saturating_sub(on_its_way)))
+    }
+
+    /// How the gate's own queue stands.
+    fn fill(&mut self, now: Instant) -> Fill {
+        let is_shedding = self.shedding.goes_on(now);
+        let delay = self.shape.delay / if is_shedding { 2 } else { 1 };
+        let [units, waited_for] = self.services.map(|it| it.per_s(now));
+        // Work that just misses one trip to a distant site waits for the next.
+        let services = (waited_for / units).max(1.0) + 1.0;
+        self.window.fill(delay + self.service().mul_f64(services), is_shedding, now)
     }
 }
 
 impl Ticket {
-    /// Reports how long the last step took, which includes no wait at this node. The quickest such
-    /// time is distance and not queueing, so the gate allows for it.
-    pub fn note_service(&self, took: Duration) {
-        let (([newer, older], since), now) = (&mut self.state.lock().quickest, Instant::now());
+    /// Reports how long the last step took, which includes no wait at this node, and how many such steps
+    /// the work had to take or wait for in a row. The quickest is distance and not queueing, so the gate
+    /// allows for that many of those.
+    pub fn note_service(&self, took: Duration, in_a_row: usize) {
+        let (state, now) = (&mut *self.state.lock(), Instant::now());
+        let ([newer, older], since) = &mut state.quickest;
         if now - *since > SERVICE_SPAN {
             (*older, *since) = (newer.take(), now);
         }
         *newer = Some(newer.unwrap_or(LONGEST_SERVICE).min(took));
+        state.services[0].add(self.units, now);
+        state.services[1].add(self.units * in_a_row, now);
     }
 }
 

@@ -23,7 +23,9 @@ mod usage;
 
 pub use budget::{Budget, Busy, Permit, Reserve, Shape};
 pub use caller::{Caller, Client};
-pub use gate::{Called, FAR_SMALLER, Fill, Gate, GateShape, Resends, Ticket, Visit, Window};
+pub use gate::{
+    Called, FAR_SMALLER, Fill, Gate, GateShape, Resends, TOGETHER, Ticket, Visit, Window,
+};
 pub use listener::serve;
 pub use recent::Recent;
 pub use request::{Effect, Effects, ReadPoint, Request};

@@ -26,7 +26,7 @@ use std::{
 
 use alloy_primitives::Bytes;
 use futures::{StreamExt, stream};
-use kestrel_admission::{FAR_SMALLER, Gate, Request, Resends, Visit};
+use kestrel_admission::{FAR_SMALLER, Gate, Request, Resends, TOGETHER};
 use kestrel_crypto::keccak_each;
 use kestrel_node::{Health, Node, data_dir::DataIdentity};
 use kestrel_protocol::{Role, TxHash};
@@ -36,7 +36,7 @@ use kestrel_rpc_types::{
     error::{Error, Result, Shed},
     limits::{BEGINNING_TIME, CHECK_QUEUE_TIME, SEND_TIME, SEND_UNIT_BYTES, SENDS},
 };
-use tokio::time::timeout_at;
+use tokio::time::{sleep_until, timeout_at};
 
 use self::{
     append::Appender, batch::Batch, checker::Checker, line::Gaps, pace::RejectionPace,
@@ -50,13 +50,16 @@ const QUEUED_GROUPS: usize = 2 * SENDS.capacity;
 /// How long a send waits for a node that has heard of a recovery from a peer, just before its own
 /// feed brings it. Stock wallets do not repeat a send that is in doubt.
 const FOLLOWING_TIME: Duration = Duration::from_secs(2);
+/// A node that fails `/ready` turns a send away no sooner than this, so that whoever prefers the quickest
+/// node does not choose it.
+const UNREADY_ANSWER_TIME: Duration = Duration::from_secs(1);
 const CROWDED: &str = "too many sends are waiting";
 
 pub struct Admission {
     backend: Arc<dyn Backend>,
     data: DataIdentity,
     health: Health,
-    gate: Gate,
+    gate: Arc<Gate>,
     resends: Resends,
     pub newcomers: Arc<Newcomers>,
     pub senders_head: SendersHead,
@@ -67,16 +70,17 @@ pub struct Admission {
 
 impl Admission {
     pub fn spawn(backend: Arc<dyn Backend>, node: &Node) -> Self {
+        let gate = Arc::new(Gate::new(SENDS));
         Self {
             data: node.data.clone(),
             health: node.health.clone(),
-            gate: Gate::new(SENDS),
             resends: Resends::default(),
             newcomers: Newcomers::new(BEGINNING_TIME).into(),
             senders_head: SendersHead::new(backend.clone()),
             pace: RejectionPace::new(),
             checker: Checker::spawn(backend.clone()),
-            appender: Appender::spawn(backend.clone(), node.net.group(Role::Log)),
+            appender: Appender::spawn(backend.clone(), gate.clone(), node.net.group(Role::Log)),
+            gate,
             backend,
         }
     }
@@ -94,13 +98,15 @@ impl Admission {
         } else {
             all_in_doubt(&raws)
         };
-        // Its queues are full because nothing leaves them, so waiting at this node would not help.
-        if self.appender.is_unanswered() && !self.health.is_in_service() {
+        // Its own queues say nothing about the chain's room, and waiting at this node would not help.
+        let is_shed = |it: &Result<TxHash>| matches!(it, Err(Error::Overloaded(..)));
+        if answers.iter().any(is_shed) && !self.health.is_in_service() {
             for answer in &mut answers {
                 if let Err(Error::Overloaded(hash, _)) = *answer {
                     *answer = Err(Error::CutOff(hash));
                 }
             }
+            sleep_until((arrived + UNREADY_ANSWER_TIME).into()).await;
         }
         count_failures(&answers);
         // A wallet sends alone. It is far better turned away before it has signed.
@@ -147,19 +153,20 @@ impl Admission {
             Gaps::Closing => false,
         };
         let deadline = arrived + SEND_TIME;
-        let batch = &Batch { admission: self, request, is_crowded, sheds_early, deadline };
-        let mut answers = self.send_what_fits(batch, visit, (raws, &units), arrived).await;
+        let batch = &Batch { admission: self, request, visit, is_crowded, sheds_early, deadline };
+        let mut answers = self.send_what_fits(batch, raws, &units).await;
         // A batch that is sent again whole begins with repeats. If they used its room, it would never go on.
         let mut from = 0;
         while (from + 1..raws.len()).contains(&answers.len())
             && answers[from..].iter().all(is_repeat)
         {
             from = answers.len();
-            let rest = (&raws[from..], &units[from / GROUP..]);
-            answers.extend(Box::pin(self.send_what_fits(batch, visit, rest, arrived)).await);
+            let rest = self.send_what_fits(batch, &raws[from..], &units[from / GROUP..]);
+            answers.extend(Box::pin(rest).await);
         }
         if let shed @ [_, ..] = &raws[answers.len()..] {
-            self.backend.note_shed(visit.note_shed());
+            visit.note_shed();
+            self.backend.note_shed(visit.distance());
             let why = Shed::NoRoom(self.backend.room().err().unwrap_or(CROWDED.into()));
             answers.extend(
                 keccak_each(shed).into_iter().map(|it| Err(Error::Overloaded(it, why.clone()))),
@@ -172,25 +179,25 @@ impl Admission {
     async fn send_what_fits<'a>(
         &'a self,
         batch: &'a Batch<'a>,
-        visit: &'a Visit<'a>,
-        (raws, units): (&'a [Bytes], &'a [usize]),
-        arrived: Instant,
+        raws: &'a [Bytes],
+        units: &'a [usize],
     ) -> Vec<Result<TxHash>> {
         let tickets = stream::unfold(units, |rest| async move {
             self.backend.room().ok().filter(|_| !rest.is_empty())?;
-            let tickets = visit.enter(rest, || self.backend.room().unwrap_or(0)).await;
+            let tickets = batch.visit.enter(rest, || self.backend.room().unwrap_or(0)).await;
             let rest = &rest[tickets.len()..];
-            (!tickets.is_empty()).then(|| (stream::iter(tickets), rest))
+            let until = Instant::now() + CHECK_QUEUE_TIME + batch.visit.stall();
+            (!tickets.is_empty()).then(|| (stream::iter(tickets).map(move |it| (it, until)), rest))
         });
         let groups = stream::iter(raws.chunks(GROUP)).zip(tickets.flatten()).boxed();
         // The groups ask for their turns one at a time, which keeps them in order.
         let in_turn = stream::unfold(groups, |mut groups| async move {
-            let (raws, ticket) = groups.next().await?;
-            let until = arrived + CHECK_QUEUE_TIME;
+            let (raws, (ticket, until)) = groups.next().await?;
             let turn = self.checker.wait_for_turn(batch.request, units_of(raws), until);
             Some((batch.admit(raws, ticket, turn.await?), groups))
         });
-        batch.decide(in_turn.buffered(QUEUED_GROUPS).boxed()).await
+        // Each wave costs a trip to the log, so the groups that got in together stay together.
+        batch.decide(in_turn.buffered(QUEUED_GROUPS).chunks(TOGETHER).boxed()).await
     }
 }
 

@@ -21,7 +21,8 @@ pub struct Candidate {
     key: B512,
     pub max_cost: U256,
     pub gas_limit: u64,
-    /// Its sender's nonce at the tip, when it was first judged.
+    /// Its sender's nonce at the tip, when it was first judged. If the pending block had spent this
+    /// transaction's nonce by then, it is the nonce in that block.
     pub sealed_nonce: u64,
 }
 

@@ -105,7 +105,10 @@ pub enum Error {
     AlreadyRefusing { hash: TxHash, cause: Cause },
     #[error("in doubt: this node cannot tell whether {0} is accepted; send the same bytes again")]
     InDoubt(TxHash),
-    #[error("in doubt: this node is cut off from the log; send the bytes of {0} to another node")]
+    /// It takes the place of [`Self::Overloaded`] at a node that fails `/ready`.
+    #[error(
+        "in doubt: this node is cut off, behind or stopping; send the bytes of {0} to another node"
+    )]
     CutOff(TxHash),
     /// EIP-7966's timeout.
     #[error(

@@ -118,7 +118,7 @@ pub const UNFUNDED_UNITS: f64 = 256.0;
 pub const BACKLOG_SHARE: u64 = 2;
 /// What an open transaction of one unit costs, with its place in a block in flight or in the queue.
 pub const OPEN_TX_BYTES: u64 = 2_048;
-/// A send whose signature check has not started this long after its arrival is shed.
+/// A send whose signature check has not started this long after it passed the gate is shed.
 pub const CHECK_QUEUE_TIME: Duration = Duration::from_secs(1);
 /// Every send is answered this long after its arrival, with "in doubt" if need be. viem gives up on
 /// a call after 10 s, and a send with no answer promises nothing.

@@ -48,13 +48,15 @@ use parking_lot::Mutex;
 pub(crate) use self::check::lasting_rejection;
 use self::{
     afresh::Afresh,
-    check::{Standing, backing_off, has_no_coin, is_next_transfer, quota_of},
+    check::{Standing, backing_off, has_no_coin, has_run, is_next_transfer, quota_of},
     unfunded::Unfunded,
 };
 
 /// While the driver seals or rebuilds for longer than this, admission checks against the tip.
 /// What it lets through wrongly is then refused by execution, with the same reason.
 const PENDING_TIMEOUT: Duration = Duration::from_millis(5);
+/// A send that the tip does not clear would take the slow path instead, and hold up its batch for far longer.
+const SUSPECTS_PENDING_TIMEOUT: Duration = Duration::from_millis(100);
 /// Looks at the history for sends whose nonce is spent. One worker's turn for each would cost more
 /// than the looks, and keep whole batches waiting. Those that do not fit here do take such turns.
 const SEARCHES: Shape = Shape { queue: 1_024, batch: 1_024, slots: 1 };
@@ -177,13 +179,20 @@ impl Judge {
             return;
         }
         let senders = unclear.iter().map(|case| case.tx.record.sender).collect();
-        let accounts = self.parts.pending.try_accounts(senders, PENDING_TIMEOUT).await;
-        let mut accounts = accounts.into_iter().flatten();
+        let has_suspect = unclear.iter().any(|case| case.verdict == Verdict::Suspect);
+        let timeout = if has_suspect { SUSPECTS_PENDING_TIMEOUT } else { PENDING_TIMEOUT };
+        let mut accounts =
+            self.parts.pending.try_accounts(senders, timeout).await.into_iter().flatten();
         for Case { tx, verdict, .. } in unclear {
-            let passes = accounts.next().map_or(*verdict == Verdict::Doubtful, |account| {
+            let account = accounts.next();
+            let passes = account.map_or(*verdict == Verdict::Doubtful, |account| {
                 self.against(tx, &account).is_ok() && !has_no_coin(tx, &account)
             });
             *verdict = if passes { Verdict::Passes } else { Verdict::Suspect };
+            // Then it cannot run in its place, so the rest of its batch need not wait for its rejection.
+            if let Some(account) = account.filter(|it| has_run(tx.record.nonce, it)) {
+                tx.sealed_nonce = account.account.nonce;
+            }
         }
     }
 

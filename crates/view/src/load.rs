@@ -59,7 +59,7 @@ struct State {
 }
 
 /// How this node stands, taken alone.
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct Strain {
     queues: Option<[Fill; 2]>,
     closure: Option<&'static str>,
@@ -91,6 +91,9 @@ impl Load {
     }
 
     pub fn note_shed(&self, distance: Duration, now: Instant) {
+        if !self.state.lock().is_shedding(now) {
+            tracing::info!(strain = ?self.strain(now), peers = ?self.peers(), "sends are being shed");
+        }
         let state = &mut *self.state.lock();
         (state.shed_at, state.distance) = (Some(now), distance);
     }

@@ -22,6 +22,9 @@ use crate::{Client, Recent};
 
 /// A client has a line while this many of its resends are shed again each second.
 const LINE_FROM_PER_S: f64 = 1_000.0;
+/// Sends that were first shed up to this long after the bar go on too. The chain's queue sorts so few, and
+/// a line that held them back would leave the gate idle each time that its bar stood still.
+const SLACK: Duration = Duration::from_secs(5);
 /// The bar stands still for this long after a send before it was shed.
 const PAUSE: Duration = Duration::from_millis(250);
 /// Then it moves this many times as fast as time, and that doubles each second, so it skips any lull.
@@ -69,11 +72,20 @@ impl Resends {
         self.state.lock().lines.get(&client).is_some_and(|line| line.is_in_use(Instant::now()))
     }
 
+    /// How long ago this send was first shed, or zero if it is not remembered.
+    pub fn age(&self, client: Client, hash: B256) -> Duration {
+        let first_s = self.state.lock().first_shed.get(&self.keys_of(client, &[hash])[0]);
+        first_s.map_or(Duration::ZERO, |it| {
+            self.began.elapsed().saturating_sub(Duration::from_secs_f64(it))
+        })
+    }
+
     /// For a client that [has a line](Self::has_line).
     pub fn call(&self, client: Client, hashes: &[B256]) -> Called {
         let (keys, now_s) = (self.keys_of(client, hashes), self.began.elapsed().as_secs_f64());
         let state = self.state.lock();
         let bar = state.lines.get(&client).map_or(now_s, |line| line.bar_at(now_s));
+        let bar = bar + SLACK.as_secs_f64();
         let firsts = Vec::from_iter(keys.iter().map(|key| state.first_shed.get(key)));
         Called {
             count: firsts.iter().rposition(|it| it.unwrap_or(now_s) <= bar).map_or(0, |at| at + 1),
@@ -191,7 +203,7 @@ mod tests {
         [own, other].into_iter().for_each(|client| resends.note_shed(client, &hashes, false));
         resends.note_shed(own, &hashes[..100], false);
         assert!(!resends.has_line(own) && !resends.has_line(other));
-        sleep(STEP).await;
+        sleep(SLACK + STEP).await;
         resends.note_shed(own, &hashes, false);
         assert!(resends.has_line(own) && !resends.has_line(other));
         assert_eq!(resends.call(own, &[10_000, 0, 10_001].map(hash)).count, 2);

@@ -87,7 +87,7 @@ impl Node {
                 .pop_front_if(|(ticket, at)| ticket.units <= credit[0] && at.elapsed() >= distance)
             {
                 (credit[0], arrived) = (credit[0] - ticket.units, arrived + ticket.units as u64);
-                ticket.note_service(trip);
+                ticket.note_service(trip, 1);
                 self.second.borrow_mut().push_back((ticket.units, at));
             }
             while let Some((units, at)) =

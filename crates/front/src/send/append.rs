@@ -15,7 +15,7 @@ use std::{
 
 use alloy_primitives::map::AddressSet;
 use futures::future::join_all;
-use kestrel_admission::Ticket;
+use kestrel_admission::{Gate, Ticket};
 use kestrel_net::{
     CallError, Group,
     batcher::{Batcher, Paced, Shape},
@@ -45,14 +45,11 @@ const GAP: Duration = Duration::from_millis(4);
 const EXTRA_SLOTS: usize = 128;
 /// After this long with no reply, a wallet does better to try another node.
 const CALL_TIME: Duration = Duration::from_secs(5);
-/// A node fails `/ready` no sooner than this after it is cut off.
-const SILENCE: Duration = Duration::from_millis(500);
 const LOG_IS_FULL: &str = "the log's backlog is at its limit";
 
 pub struct Appender {
     groups: Batcher<Vec<Request>, Vec<Reply>>,
     search: LogSearch,
-    link: Arc<Link>,
 }
 
 struct Request {
@@ -99,41 +96,33 @@ struct Attempt {
 struct Link {
     log: Group,
     backend: Arc<dyn Backend>,
+    gate: Arc<Gate>,
     next_id: AtomicU32,
     heard: Mutex<FenceMark>,
     round_trip_ms: AtomicU32,
     call_size: Mutex<CallSize>,
-    /// When the first call since the last reply was made.
-    unanswered_since: Mutex<Option<Instant>>,
 }
 
 impl Appender {
-    pub fn spawn(backend: Arc<dyn Backend>, log: Group) -> Self {
+    pub fn spawn(backend: Arc<dyn Backend>, gate: Arc<Gate>, log: Group) -> Self {
         let search = LogSearch::spawn(log.clone());
-        let (next_id, (heard, round_trip_ms, call_size, unanswered_since)) =
+        let (next_id, (heard, round_trip_ms, call_size)) =
             (rand::random::<u32>().into(), Default::default());
-        let link =
-            Link { log, backend, next_id, heard, round_trip_ms, call_size, unanswered_since };
-        let link = Arc::new(link);
-        let calling = link.clone();
+        let link = Arc::new(Link { log, backend, gate, next_id, heard, round_trip_ms, call_size });
         let groups = Batcher::spawn_overtaking(Paced(SHAPE, GAP), EXTRA_SLOTS, move |groups| {
-            let (link, (requests, regroup)) = (calling.clone(), in_groups(groups));
+            let (link, (requests, regroup)) = (link.clone(), in_groups(groups));
             async move { regroup(link.append_all(&requests).await) }
         });
-        Self { groups, search, link }
+        Self { groups, search }
     }
 
-    /// Whether the log has stopped answering this node's appends.
-    pub fn is_unanswered(&self) -> bool {
-        self.link.unanswered_since.lock().is_some_and(|at| at.elapsed() >= SILENCE)
-    }
-
-    /// Appends the cases that pass. `counted` stays with them until the log has answered.
+    /// Appends the cases that pass. `counted` stays with them until the log has answered, and so do
+    /// the `tickets`, which have waited for so many `appends` by then.
     pub async fn append(
         &self,
         cases: &mut [&mut Case],
         counted: Option<Counted>,
-        tickets: Vec<Ticket>,
+        (tickets, appends): (Vec<Ticket>, usize),
         deadline: Instant,
     ) {
         let passing = among(cases, |it| *it == Verdict::Passes);
@@ -151,7 +140,7 @@ impl Appender {
         let requests = passing.iter().map(request).collect();
         let (tickets, started) = (Arc::new(tickets), Instant::now());
         let replies = self.groups.submit_holding(requests, tickets.clone()).await;
-        tickets.iter().for_each(|ticket| ticket.note_service(started.elapsed()));
+        tickets.iter().for_each(|ticket| ticket.note_service(started.elapsed(), appends));
         let mut searches = Vec::new();
         for (case, (verdict, searched_from)) in passing.into_iter().zip(replies.unwrap_or_default())
         {
@@ -288,7 +277,6 @@ impl Link {
         let (started, leader, bytes) =
             (Instant::now(), self.log.leader(), call.txs.raw_bytes as usize);
         let limit = deadline.saturating_duration_since(started).min(CALL_TIME);
-        self.unanswered_since.lock().get_or_insert(started);
         // A call whose bytes keep moving would outlast its own limit.
         let late = |_| Err(CallError::InDoubt("the log has not answered in time".into()));
         let calling = timeout(limit, self.log.call_noting_repeats(call, limit));
@@ -300,13 +288,16 @@ impl Link {
                 return None;
             }
         };
-        *self.unanswered_since.lock() = None;
         let (took, is_void) = (started.elapsed(), reply.answer.is_none());
         if !is_void {
             self.call_size.lock().answered(bytes, took);
         }
+        let has_new_leader = leader != self.log.leader();
+        if has_new_leader {
+            self.gate.forget_distance();
+        }
         // The search for a new leader says nothing about the distance.
-        if is_void || leader == self.log.leader() {
+        if is_void || !has_new_leader {
             let round_trip = took.saturating_sub(Duration::from_millis(reply.served_ms.into()));
             // Every node's rejections may wait for what this one reports, so a slow call that was
             // taken raises that only a little.

@@ -1,7 +1,7 @@
 //! Takes the groups of one request through every step, once they have passed the gate.
 //!
 //! Groups are checked and screened side by side. They are then decided in [order](super::order), a
-//! wave at a time: a group alone, or all that have gathered while the wave before was decided.
+//! wave at a time: up to 1,024 sends at first, and then all that have gathered while the wave before was decided.
 
 use std::{
     mem::take,
@@ -16,8 +16,8 @@ use futures::{
     future::join_all,
     stream::{BoxStream, FuturesOrdered},
 };
-use kestrel_admission::{Permit, Request, Ticket};
-use kestrel_protocol::TxHash;
+use kestrel_admission::{Permit, Request, SHEDDING_LASTS, Ticket, Visit};
+use kestrel_protocol::{TxHash, batch::PackedTxs};
 use kestrel_rpc_types::{
     backend::Counted,
     case::{Case, GROUP, Step, Verdict, among},
@@ -31,7 +31,7 @@ use super::{
     order::{Next, Order, holds_back},
 };
 
-/// How long the repeats of a caller that is being shed may wait to be told so.
+/// How long the repeats of a caller that is being shed may wait to be told so, beside two trips to the log.
 const CROWDED_TIME: Duration = Duration::from_millis(200);
 /// How often one wave may stop for a send whose funds the earlier ones may bring. The next such send
 /// is in doubt with all that follow it, as it is once the batch has only this long left.
@@ -41,6 +41,7 @@ const LAST_ROUND_TIME: Duration = Duration::from_secs(3);
 pub struct Batch<'a> {
     pub admission: &'a Admission,
     pub request: &'a Request,
+    pub visit: &'a Visit<'a>,
     /// Whether its caller has lately had sends shed.
     pub is_crowded: bool,
     /// Whether a missing nonce may be one that this node has just shed, so that nothing is taken behind it.
@@ -62,6 +63,8 @@ struct Wave<'a> {
     counted: Option<Counted>,
     /// How often it has stopped to judge afresh.
     rounds: usize,
+    /// The calls to the log that its batch takes, one after another, up to the end of this wave.
+    appends: usize,
 }
 
 impl<'a> Batch<'a> {
@@ -72,34 +75,42 @@ impl<'a> Batch<'a> {
         let step = Step::Admit { is_crowded: self.sheds_early };
         group.counted = self.ask(step, &mut Vec::from_iter(group.cases()), self.deadline).await;
         // A batch is answered whole. If one slow answer held it up, all would be sent again.
-        for case in group.cases().filter(|it| self.is_crowded && it.may_be_rejected()) {
+        for case in group.cases().filter(|it| it.may_be_rejected() && self.puts_off(it)) {
             case.verdict = Verdict::Shed(Shed::Unjudged);
         }
         group
     }
 
+    /// Whether an undecided send is shed. That stops its batch, whose resends keep their caller crowded.
+    /// So one that has been shed for a while is judged all the same.
+    fn puts_off(&self, case: &Case) -> bool {
+        let age = || self.admission.resends.age(self.request.client, case.tx.record.hash);
+        self.is_crowded && age() < SHEDDING_LASTS
+    }
+
     /// Gives one answer for each send, in order.
-    pub async fn decide(&self, admitted: BoxStream<'_, Group<'a>>) -> Vec<Result<TxHash>> {
+    pub async fn decide(&self, admitted: BoxStream<'_, Vec<Group<'a>>>) -> Vec<Result<TxHash>> {
         let (mut admitted, mut order) = (admitted.fuse(), Order::new(self.sheds_early));
         let (mut gathered, mut answers) = (Vec::new(), Vec::new());
         let (mut stepping, mut finishing) = (FuturesOrdered::new(), FuturesOrdered::new());
-        let (mut is_slow, mut has_unchecked) = (false, false);
+        let (mut is_slow, mut has_unchecked, mut appends) = (false, false, 0);
         loop {
             let mut current = None;
             tokio::select! {
                 biased;
                 Some(more) = finishing.next() => answers.extend(more),
                 Some(wave) = stepping.next() => current = Some(wave),
-                Some(mut group) = admitted.next() => {
+                Some(groups) = admitted.next() => for mut group in groups {
                     // What follows a group that is in doubt as a whole is in doubt with it.
                     has_unchecked |= group.checks.is_none();
                     group.checks.take_if(|_| has_unchecked);
                     gathered.push(group);
-                }
+                },
                 else => return answers,
             }
             while stepping.is_empty()
-                && let Some(mut wave) = current.take().or_else(|| Wave::of(take(&mut gathered)))
+                && let Some(mut wave) =
+                    current.take().or_else(|| Wave::of(take(&mut gathered), &mut appends))
             {
                 let next = order.next(&mut wave.cases());
                 is_slow |= matches!(next, Next::Judge(_));
@@ -129,7 +140,7 @@ impl<'a> Batch<'a> {
 
     /// Nearly all sends end here.
     async fn append(&self, wave: &mut Wave<'a>, range: Range<usize>) {
-        let (tickets, counted) = (wave.take_tickets(), wave.counted.clone());
+        let (tickets, counted) = ((wave.take_tickets(), wave.appends), wave.counted.clone());
         let cases = &mut wave.cases()[range];
         self.in_time(self.admission.appender.append(cases, counted, tickets, self.deadline)).await;
         doubt(among(cases, |it| *it == Verdict::Passes));
@@ -161,7 +172,10 @@ impl<'a> Batch<'a> {
         let mut left =
             Vec::from_iter(group.cases().filter(|case| Step::AdmitAfresh.concerns(case)));
         if !left.is_empty() {
-            let most = if self.is_crowded { Instant::now() + CROWDED_TIME } else { self.deadline };
+            let most = match self.is_crowded && !left.iter().any(|it| it.may_be_rejected()) {
+                true => Instant::now() + CROWDED_TIME + 2 * self.visit.distance(),
+                false => self.deadline,
+            };
             Box::pin(self.judge_afresh(&mut left, most.min(self.deadline))).await;
         }
         let Some(checks) = group.checks else { return all_in_doubt(group.raws) };
@@ -192,9 +206,11 @@ impl Group<'_> {
 }
 
 impl<'a> Wave<'a> {
-    fn of(mut groups: Vec<Group<'a>>) -> Option<Self> {
+    /// It adds its own calls to the batch's `appends`.
+    fn of(mut groups: Vec<Group<'a>>, appends: &mut usize) -> Option<Self> {
+        *appends += (groups.len() * GROUP).div_ceil(PackedTxs::MAX_COUNT);
         let counted = together(groups.iter_mut().map(|group| group.counted.take()));
-        (!groups.is_empty()).then_some(Self { groups, counted, rounds: 0 })
+        (!groups.is_empty()).then_some(Self { groups, counted, rounds: 0, appends: *appends })
     }
 
     fn cases(&mut self) -> Vec<&mut Case> {

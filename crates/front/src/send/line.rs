@@ -16,7 +16,8 @@ use super::{Admission, is_crowded, units_of};
 
 const IN_LINE: &str = "this client's older sends must come first";
 /// Shedding a large backlog once a second can take most of a core. So a request with over a group of sends
-/// that find no room is answered only after this, which is before clients give up on it.
+/// that wait in line is answered only after this, which is before clients give up on it. The older sends, which
+/// only the gate has shed, then come more often than these.
 const SLOW_ANSWER: Duration = Duration::from_millis(1_500);
 
 /// What is known of the nonces that are missing before a request's sends.
@@ -62,17 +63,16 @@ impl Admission {
         // Another user at the client's address does not wait in its line.
         let count = if is_crowded(request, raws) { count } else { raws.len() };
         let mut answers = self.send_in_groups(request, &raws[..count], arrived, gaps).await;
-        let is_full = count_roomless(&answers) > 0;
+        let is_full = answers.iter().any(found_no_room);
         let waits = |hash: &TxHash| Err(Error::Overloaded(*hash, Shed::NoRoom(IN_LINE.into())));
         answers.extend(hashes[count..].iter().map(waits));
         if let shed @ [_, ..] = &shed_among(&answers)[..] {
             self.resends.note_shed(request.client, shed, is_full);
         }
-        let roomless = count_roomless(&answers);
-        if roomless > GROUP {
+        if raws.len() - count > GROUP {
             sleep_until((arrived + SLOW_ANSWER).into()).await;
         }
-        if roomless > 0 {
+        if is_full || count < raws.len() {
             request.note_shed(units_of(raws));
         }
         answers
@@ -81,8 +81,8 @@ impl Admission {
 
 /// Other sends are shed only because their caller is crowded. If those stopped its line, or kept it
 /// crowded, one that has to be rejected would do so for good.
-fn count_roomless(answers: &[Result<TxHash>]) -> usize {
-    answers.iter().filter(|it| matches!(it, Err(Error::Overloaded(_, Shed::NoRoom(_))))).count()
+fn found_no_room(answer: &Result<TxHash>) -> bool {
+    matches!(answer, Err(Error::Overloaded(_, Shed::NoRoom(_))))
 }
 
 fn shed_among(answers: &[Result<TxHash>]) -> Vec<TxHash> {

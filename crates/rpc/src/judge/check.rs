@@ -110,6 +110,11 @@ pub fn has_no_coin(tx: &Candidate, PendingAccount { account, .. }: &PendingAccou
     tx.max_cost > account.balance && account.balance.is_zero() && tx.sealed_nonce == 0
 }
 
+/// Whether a transaction with this nonce has run in the pending block or before. One that waits may yet be refused.
+pub fn has_run(nonce: u64, pending: &PendingAccount) -> bool {
+    !pending.is_partial && nonce < pending.deferred_from.unwrap_or(pending.account.nonce)
+}
+
 /// Whether it has its sender's nonce at the tip, and too little gas to do anything refusable.
 pub fn is_next_transfer(tx: &Candidate) -> bool {
     tx.gas_limit == TRANSFER_GAS && tx.record.nonce == tx.sealed_nonce

@@ -208,3 +208,46 @@ async fn what_follows_a_large_send_is_shed_with_it_although_the_log_has_room_for
         assert!(is_shed(answer, tx) && !world.stores().has(tx.hash), "{answer:?}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_send_whose_nonce_the_pending_block_has_spent_holds_back_nothing() {
+    for is_at_a_front in [false, true] {
+        let (world, rpc) = World::start().await;
+        let front = world.front("front-1", 1).await;
+        let node = if is_at_a_front { &front } else { &rpc };
+        rpc.resend(&alice().pay(0, PAYEE, 1)).await.unwrap();
+        assert_eq!(rpc.pending_nonce(alice()).await, hex(1));
+        // No rejection can be given now.
+        world.stores().is_unsettled = true;
+        let (rival, next) = (alice().pay(0, PAYEE, 2), bob().pay(0, PAYEE, 1));
+        let resending = async {
+            loop {
+                send_batch(node, &[&rival, &next]).await;
+            }
+        };
+        tokio::select! {
+            () = until(async || world.stores().has(next.hash)) => {}
+            never = resending => never,
+        }
+        world.stores().is_unsettled = false;
+        assert_eq!(node.resend(&rival).await.unwrap_err()["data"]["reason"], "nonce_pending");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_batch_of_a_thousand_sends_takes_one_trip_to_the_log() {
+    let (world, rpc) = World::start().await;
+    let wallet = alice();
+    let batch = Vec::from_iter((0..1_000).map(|nonce| wallet.pay(nonce, PAYEE, 1)));
+    world.stores().delayed = Some(Vec::new());
+    let first_count = || Some(world.stores().delayed.as_ref()?.first()?.1.txs.count);
+    let resending = async {
+        loop {
+            send_batch(&rpc, &Vec::from_iter(&batch)).await;
+        }
+    };
+    tokio::select! {
+        () = until(async || first_count().is_some()) => assert_eq!(first_count(), Some(1_000)),
+        never = resending => never,
+    }
+}

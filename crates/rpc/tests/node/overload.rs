@@ -1,6 +1,9 @@
 //! Sends under overload.
 
-use std::time::{Duration, Instant};
+use std::{
+    cell::{Cell, RefCell},
+    time::{Duration, Instant},
+};
 
 use futures::future::join_all;
 use kestrel_admission::SHEDDING_LASTS;
@@ -126,17 +129,19 @@ async fn a_large_backlog_of_resends_is_taken_in_any_order_and_passes_no_send_of_
     let says = |answer: &Result<Value, Value>, words| {
         answer.as_ref().is_err_and(|error| error.to_string().contains(words))
     };
-    for amount in 1.. {
-        assert!(amount < 20, "new sends never wait for the backlog");
-        let new = bob().pay(0, PAYEE, amount);
-        send_batch(&rpc, &Vec::from_iter(&backlog)).await;
-        // A small request is answered at once, so the next comes while the line stands still.
-        send_batch(&rpc, &[&backlog[0]]).await;
-        let answers = send_batch(&rpc, &[&backlog[0], &new]).await;
-        if says(&answers[1], "older sends must come first") {
-            break;
+    let resending = async {
+        loop {
+            send_batch(&rpc, &Vec::from_iter(&backlog)).await;
         }
-    }
+    };
+    let (amount, oldest) = (Cell::new(0), &backlog[0]);
+    // A small request is answered at once, so the next comes while the line stands still.
+    let new_sends_wait = until(async || {
+        amount.update(|it| it + 1);
+        let answers = send_batch(&rpc, &[oldest, &bob().pay(0, PAYEE, amount.get())]).await;
+        says(&answers[1], "older sends must come first")
+    });
+    tokio::select! { () = new_sends_wait => {}, never = resending => never }
 
     world.stores().feed_stops_at = None;
     let first = bob().pay(0, PAYEE, 0);
@@ -147,6 +152,18 @@ async fn a_large_backlog_of_resends_is_taken_in_any_order_and_passes_no_send_of_
         let are_missing = Vec::from_iter(batch.iter().map(|tx| !world.stores().has(tx.hash)));
         assert!(are_missing.is_sorted(), "a send has passed an earlier one of its batch");
         !are_missing[backlog.len()]
+    })
+    .await;
+
+    // The line must end, though the client goes on sending new payments behind its resends.
+    let (wallet, unsent) = (bob(), RefCell::new((1, Vec::new())));
+    until(async || {
+        let (next, mut txs) = unsent.take();
+        txs.extend((next..next + 2_000).map(|nonce| wallet.pay(nonce, PAYEE, 1)));
+        let answers = send_batch(&rpc, &Vec::from_iter(&txs)).await;
+        txs.retain(|tx| !world.stores().has(tx.hash));
+        unsent.replace((next + 2_000, txs));
+        answers.last().unwrap().is_ok()
     })
     .await;
 }
@@ -162,10 +179,14 @@ async fn a_resend_that_has_to_be_rejected_does_not_stop_its_clients_line() {
         assert!(is_shed(&send_batch(&rpc, &batch).await[0], &unfunded));
     }
     world.stores().feed_stops_at = None;
+    // The log never has room for this one, which keeps the client among those that are being shed.
+    let roomless = bob().pay(0, PAYEE, 1);
+    world.stores().backlog_is_full_for = Some(roomless.hash);
     until(async || {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        send_batch(&rpc, &batch).await;
-        world.stores().has(backlog[backlog.len() - 1].hash)
+        send_batch(&rpc, &[&roomless]).await;
+        let answers = send_batch(&rpc, &batch).await;
+        answers[0].as_ref().is_err_and(|it| it["data"]["reason"] == "insufficient_funds")
+            && world.stores().has(backlog[backlog.len() - 1].hash)
     })
     .await;
 }
@@ -325,4 +346,23 @@ async fn a_node_whose_queues_fill_because_it_is_cut_off_says_so_and_not_that_it_
     let count = |start: &str| messages.clone().filter(|it| it.starts_with(start)).count();
     assert_eq!(count("in doubt: overloaded"), 0);
     assert!(count("in doubt: this node is cut off") > 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_is_catching_up_neither_says_that_it_is_overloaded_nor_answers_at_once() {
+    let (world, rpc) = World::start().await;
+    fall_behind(&world, &rpc, &alice().pay(0, PAYEE, 1)).await;
+    let block = world.stores().propose();
+    world.stores().commit(&block);
+    until(async || !rpc.node.health.is_in_service()).await;
+    // A node that has just been paused gives itself time to read the log, and takes the send.
+    let nonce = Cell::new(0);
+    until(async || {
+        let (tx, asked_at) = (bob().pay(nonce.replace(nonce.get() + 1), PAYEE, 1), Instant::now());
+        let Err(error) = rpc.try_send(&tx).await else { return false };
+        let message = error["message"].as_str().unwrap();
+        assert!(!message.contains("overloaded") && asked_at.elapsed() >= Duration::from_secs(1));
+        message.ends_with("to another node")
+    })
+    .await;
 }
