@@ -10,6 +10,13 @@ groups:
         annotations:
           summary: Every rpc node sees the head standing still. `kestrel status` says why.
 
+      - alert: PaymentsFailing
+        expr: min by (kind) (kestrel_problem{role="rpc", kind=~"payments_expire|payments_late"}) == 1
+        for: 10s
+        labels: { severity: page }
+        annotations:
+          summary: "Every rpc node reports {{ $labels.kind }}. `kestrel status` says more."
+
       - alert: NodeAlarm
         expr: kestrel_alarm == 1
         labels: { severity: page }
@@ -164,11 +171,13 @@ groups:
           summary: The log or the ledger is not being archived and dropped, so its disks grow. See `kestrel status`.
 
       - alert: RestoreWouldLoseMore
-        expr: max(kestrel_log_archive_tail_failing) == 1 or max(kestrel_ledger_archive_tail_failing) == 1
+        expr: >-
+          max(kestrel_log_archive_tail_failing) == 1 or max(kestrel_ledger_archive_tail_failing) == 1
+          or max(kestrel_problem{kind="old_rows_unarchived"}) == 1
         for: 2m
         labels: { severity: ticket }
         annotations:
-          summary: The archive is not within seconds of the log or the ledger. See `kestrel status`.
+          summary: The archive is not within seconds of the log or the ledger, or has lost old rows. See `kestrel status`.
 
       - alert: ArchiveDamaged
         expr: max(kestrel_log_archive_lost_segments) > 0 or max(kestrel_ledger_archive_lost_segments) > 0

@@ -1,6 +1,21 @@
 rule_files: [../../ops/alerts.yml]
 evaluation_interval: 10s
 tests:
+  - name: payments expire as every rpc node sees it, and are late as only one does
+    interval: 10s
+    input_series:
+      - { series: 'kestrel_problem{role="rpc",node="r1",kind="payments_expire"}', values: 1x6 }
+      - { series: 'kestrel_problem{role="rpc",node="r2",kind="payments_expire"}', values: 1x6 }
+      - { series: 'kestrel_problem{role="log",node="l1",kind="payments_expire"}', values: 0x6 }
+      - { series: 'kestrel_problem{role="rpc",node="r1",kind="payments_late"}', values: 1x6 }
+      - { series: 'kestrel_problem{role="rpc",node="r2",kind="payments_late"}', values: 0x6 }
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: PaymentsFailing
+        exp_alerts:
+          - exp_labels: { severity: page, kind: payments_expire }
+            exp_annotations: { summary: Every rpc node reports payments_expire. `kestrel status` says more. }
+
   - name: a participant's last verifier goes down, and the log is left with three of five
     interval: 10s
     input_series:

@@ -115,20 +115,30 @@ impl RunFile {
         stream::iter(all).map(store).buffer_unordered(OBJECTS_AT_ONCE).try_collect().await
     }
 
-    /// Stores again each object that a listing lacks, or shows with another size.
-    pub async fn mend_listed(self: &Arc<Self>, archive: &Archive) -> io::Result<()> {
+    /// Stores again each object that a listing lacks, or shows with another size. That can take hours,
+    /// so it first tells `report` what is lost.
+    pub async fn mend_listed(
+        self: &Arc<Self>,
+        archive: &Archive,
+        report: impl Fn(String),
+    ) -> io::Result<()> {
         for store in archive.stores() {
             let listed = listed(&store, self.run.id).await.map_err(io::Error::other)?;
             let mut lost = self.stored().await?;
             lost.retain(|it| !listed.contains(&it.name_and_size(self.run.id)));
-            self.mend(store, lost).await?;
+            self.mend(store, lost, &report).await?;
         }
         Ok(())
     }
 
     /// Reads an object from each store, and stores it again where it is bad. A group's parity is read
     /// with its first member.
-    pub async fn mend_read(self: &Arc<Self>, archive: &Archive, object: Object) -> io::Result<()> {
+    pub async fn mend_read(
+        self: &Arc<Self>,
+        archive: &Archive,
+        object: Object,
+        report: impl Fn(String),
+    ) -> io::Result<()> {
         let outline = self.fetch_outline().await?;
         for store in archive.stores() {
             let group = Group::all(self.run, outline).find(|it| it.members[0] == object);
@@ -143,7 +153,9 @@ impl RunFile {
                 let (name, size) = stored.name_and_size(self.run.id);
                 let check = move |it: Bytes| (blake3::hash(&it) == hash).then_some(());
                 match store.fetch(&name, size, check).await {
-                    Err(lost) if lost.is_loss() => self.mend(store.clone(), vec![stored]).await?,
+                    Err(lost) if lost.is_loss() => {
+                        self.mend(store.clone(), vec![stored], &report).await?
+                    }
                     read => read.map_err(io::Error::other)?,
                 }
             }
@@ -151,7 +163,12 @@ impl RunFile {
         Ok(())
     }
 
-    async fn mend(self: &Arc<Self>, store: Archive, lost: Vec<Stored>) -> io::Result<()> {
+    async fn mend(
+        self: &Arc<Self>,
+        store: Archive,
+        lost: Vec<Stored>,
+        report: &impl Fn(String),
+    ) -> io::Result<()> {
         if let Some(first) = lost.first() {
             let (count, first) = (lost.len(), first.name_and_size(self.run.id).0);
             tracing::warn!(
@@ -159,6 +176,9 @@ impl RunFile {
                 first,
                 "the archive has lost objects of a run; storing them again"
             );
+            report(format!(
+                "the archive has lost {count} objects of old rows, such as {first}, and they are being stored again"
+            ));
             self.store_each(vec![store], lost).await?;
             metrics::counter!("kestrel_archive_mended_total").increment(count as u64);
         }

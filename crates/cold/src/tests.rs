@@ -271,7 +271,7 @@ async fn any_one_object_that_nobody_has_is_rebuilt_and_archived_again() {
             world.check(1);
             world.catch_up().await.unwrap();
         }
-        world.cold.served()[0].mend_listed(&archive).await.unwrap();
+        world.cold.served()[0].mend_listed(&archive, drop).await.unwrap();
         assert!(*world.archive.objects() == whole, "{name}");
     }
 }
@@ -302,14 +302,20 @@ async fn each_loss_in_the_archive_is_found_and_mended_from_the_disk() {
             world.archive.objects().remove(name);
             world.archive.objects().extend(cut.map(|cut| (name.clone(), cut)));
             assert!(find_loss(&archive, &[run.run]).await.unwrap().is_some());
-            run.mend_listed(&archive).await.unwrap();
+            let reports = std::cell::Cell::new(0);
+            let report = |_| {
+                assert_ne!(world.archive.objects().get(name), Some(bytes), "it came too late");
+                reports.set(reports.get() + 1);
+            };
+            run.mend_listed(&archive, report).await.unwrap();
+            assert_eq!(reports.get(), 1);
         }
     }
     world.archive.objects().values_mut().for_each(|it| *it = vec![7; it.len()].into());
     let mut scrub = Scrub::default();
     for _ in 0..whole.len() {
         let due = scrub.next(|| world.cold.served(), Duration::from_millis(10)).await;
-        run.mend_read(&archive, due.unwrap().unwrap().1).await.unwrap();
+        run.mend_read(&archive, due.unwrap().unwrap().1, drop).await.unwrap();
     }
     assert!(*world.archive.objects() == whole);
 }

@@ -1,6 +1,5 @@
 //! What `kestrel status` finds: every node's own status, and one rpc node's view of the pipeline.
 
-mod archive;
 mod mandates;
 mod upgrade;
 
@@ -12,6 +11,7 @@ use std::{
 
 use alloy_primitives::{B256, U64};
 use kestrel_node::cause::Cause;
+use kestrel_node::problems::{Problems, archive};
 use kestrel_node::survey::{
     NodeReport, State, confirmers, is_barred, protocol_version, refusals, shown_confirmers, strays,
     voters,
@@ -33,6 +33,8 @@ const SHOWN: usize = 12;
 #[serde(rename_all = "camelCase")]
 pub struct Report {
     stalled: bool,
+    /// Payments expire, are late or are turned away. `refusals` says which.
+    degraded: bool,
     /// The rpc node has seen no commit since it started, and cannot tell that the chain moves.
     checking: bool,
     waiting_for: String,
@@ -113,9 +115,9 @@ fn quantity<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error>
 }
 
 impl Report {
-    /// Whether the chain moves, no node has an alarm, and a restore from the archive would work.
+    /// Whether the chain pays, no node has an alarm, and a restore from the archive would work.
     pub fn is_well(&self) -> bool {
-        !(self.stalled || self.unrestorable || self.leader_unseen)
+        !(self.stalled || self.degraded || self.unrestorable || self.leader_unseen)
             && self.nodes.iter().all(|node| node.alarm.is_none())
     }
 
@@ -144,7 +146,7 @@ impl Report {
         };
         let current = current.or_else(|| shown_confirmers(&nodes)).unwrap_or_default();
         let cause = Cause::find(&nodes, &current, pipeline.is_some());
-        let (pipeline, unarchived) = (pipeline.unwrap_or_default(), archive::problems(&nodes));
+        let (pipeline, problems) = (pipeline.unwrap_or_default(), Problems::find(&nodes));
         let unseen = unseen_leaders(&nodes);
         Ok(Self {
             leader_unseen: !unseen.is_empty(),
@@ -152,20 +154,8 @@ impl Report {
             checking: pipeline.checking,
             expired_backlog: pipeline.deadlines.is_some_and(|it| it.expired_backlog),
             waiting_for: cause.waiting_for(&pipeline.waiting_for),
-            unrestorable: !unarchived.is_empty()
-                || [
-                    "archiveTailProblem",
-                    "coldProblem",
-                    "coldArchiveProblem",
-                    "epochProblem",
-                    "leaseProblem",
-                    "historyDamaged",
-                    "historyFailing",
-                    "certificateProblem",
-                    "keyProblem",
-                ]
-                .iter()
-                .any(|key| nodes.iter().any(|node| node.details.contains_key(*key))),
+            unrestorable: !problems.upkeep.is_empty(),
+            degraded: !problems.payments.is_empty(),
             open_transactions: pipeline.head.is_some().then_some(pipeline.open_transactions),
             generation: generation(&nodes),
             epochs: nodes.iter().filter_map(|node| node.details.get("epoch")?.as_u64()).collect(),
@@ -173,7 +163,7 @@ impl Report {
             protocol_version,
             releases: upgrade::Release::all(&nodes),
             upgrade: protocol_version.and_then(|active| upgrade::Upgrade::pending(active, &nodes)),
-            refusals: [unseen, refusals(&nodes), unarchived].concat(),
+            refusals: [unseen, problems.details, refusals(&nodes)].concat(),
             strays: strays(&nodes),
             mandates: mandates::Summary::of(&nodes),
             head: pipeline.head,
@@ -227,15 +217,10 @@ impl fmt::Display for Report {
         let verdict = match (self.stalled, self.checking) {
             (true, _) => "STALLED",
             (_, true) => "Checking",
+            _ if self.degraded => "DEGRADED",
             _ => "Running",
         };
         writeln!(f, "{verdict}, waiting for {}", self.waiting_for)?;
-        if self.expired_backlog {
-            writeln!(
-                f,
-                "Payments have expired, and no new one is taken until a block refuses them"
-            )?;
-        }
         write!(f, "{}", self.mandates)?;
         let leaders = self.nodes.iter().filter(|node| node.leads());
         leaders

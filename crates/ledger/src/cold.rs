@@ -60,20 +60,21 @@ impl Leader<'_> {
     /// Notes how a round of `job` that began then has ended. After a failure it pauses.
     async fn end_round(&self, job: Job, began: Instant, result: anyhow::Result<()>) {
         let has_failed = result.is_err();
-        {
-            let mut problems = self.problems.lock();
-            match problem(result) {
-                Some(why) => drop(problems.insert(job, why)),
-                None if problems.remove(&job).is_none() && !has_failed => return,
-                None => {}
-            }
-            let first = problems.values().next();
-            let first = first.map(|why| format!("the ledger cannot archive its old rows: {why}"));
-            self.node.health.set("coldArchiveProblem", first);
-        }
+        let explain = |why| format!("the ledger cannot archive its old rows: {why}");
+        self.report(job, problem(result).map(explain));
         if has_failed {
             pause_after(began).await;
         }
+    }
+
+    /// A problem stands until the end of that job's round.
+    fn report(&self, job: Job, problem: Option<String>) {
+        let mut problems = self.problems.lock();
+        match problem {
+            Some(why) => problems.insert(job, why),
+            None => problems.remove(&job),
+        };
+        self.node.health.set("coldArchiveProblem", problems.values().next());
     }
 
     async fn freeze(&self) {
@@ -147,7 +148,9 @@ impl Leader<'_> {
             let (began, runs) = (Instant::now(), self.replica.cold().served());
             let mut result = Ok(());
             for run in runs.iter().filter(|run| run.is_whole()) {
-                result = result.and(run.mend_listed(self.archive).await);
+                result = result.and(
+                    run.mend_listed(self.archive, |lost| self.report(Job::List, Some(lost))).await,
+                );
             }
             drop(runs);
             self.end_round(Job::List, began, result.map_err(Into::into)).await;
@@ -162,7 +165,10 @@ impl Leader<'_> {
                 scrub.next(|| self.replica.cold().served(), check_limit / PASSES_PER_LIMIT).await;
             let began = Instant::now();
             let result = match due {
-                Ok(Some((run, object))) => run.mend_read(self.archive, object).await,
+                Ok(Some((run, object))) => {
+                    run.mend_read(self.archive, object, |lost| self.report(Job::Read, Some(lost)))
+                        .await
+                }
                 nothing => nothing.map(drop),
             };
             self.end_round(Job::Read, began, result.map_err(Into::into)).await;

@@ -3,11 +3,15 @@
 //! A chain's folder and its `history` have [marks](kestrel_archive::Move) of their own, since an rpc
 //! node's keys may be limited to the second.
 
+use std::time::Duration;
+
 use kestrel_archive::{Archive, Error};
 use kestrel_protocol::{BlockHash, Role};
 
 use crate::Node;
 
+/// The most that a restore from the archive loses without being told to.
+pub const RESTORE_LOSS: Duration = Duration::from_secs(10);
 /// The rpc nodes' part of a chain's folder.
 pub const HISTORY: &str = "history";
 

@@ -227,6 +227,7 @@ impl Health {
     /// | `coldProblem`, `coldArchiveProblem` | ledger | why it cannot fetch or read those runs; why the leader cannot store them |
     /// | `archiveProblem` | log, ledger, rpc | why it can archive or drop no more, or what damage it has found |
     /// | `snapshotProblem` | log | why it has failed to archive the state, several times in a row |
+    /// | `expiryProblem`, `delayProblem`, `sheddingProblem` | rpc | [how its wallets fare](crate::problems) |
     /// | `hasArchive` | log, ledger | true if its config names an archive |
     /// | `archiveDamage` | log, ledger | which dropped segments the archive has lost |
     /// | `historyDamaged` | rpc | true while an object of its history has no good copy |
@@ -287,6 +288,7 @@ impl Health {
     /// | `archiveLagMs` | log, ledger | the archive had all that the group had, or with `archivePending` this leader's election |
     /// | `archiveWaitMs` | log, ledger | a sealed segment was archived, or none waited |
     /// | `archiveCheckAgeMs` | log, ledger | the oldest check of a segment, which `archiveCheckLimitMs` bounds |
+    /// | `snapshotFailingMs` | log | the first of its failures in a row to archive the state |
     pub fn set_age(&self, key: &'static str, age: Option<Duration>) {
         let mut ages = self.ages.lock();
         match age {

@@ -51,6 +51,7 @@ pub mod output;
 pub mod parent_pipe;
 pub mod participants;
 pub mod ports;
+pub mod problems;
 mod pulse;
 pub mod resting;
 pub mod set_aside;

@@ -11,7 +11,7 @@ use axum::{
 use kestrel_net::Net;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 
-use crate::{Health, RELEASE, metric_help, output};
+use crate::{Health, RELEASE, Slowness, metric_help, output, problems};
 
 /// Buckets for every histogram whose name ends in `_seconds`.
 const SECONDS: &[f64] = &[
@@ -78,7 +78,7 @@ pub(crate) async fn report_peers(net: Net, health: Health) {
     }
 }
 
-async fn ready(State(health): State<Health>, uri: Uri) -> (StatusCode, &'static str) {
+async fn ready(State(health): State<Health>, uri: Uri) -> (StatusCode, String) {
     // Only by a 404 can HAProxy tell a node that should finish its calls from one that is frozen.
     let unready = match uri.query() {
         Some("unready=404") => StatusCode::NOT_FOUND,
@@ -86,10 +86,17 @@ async fn ready(State(health): State<Health>, uri: Uri) -> (StatusCode, &'static 
     };
     health.drain().note_probe(unready == StatusCode::NOT_FOUND);
     match health.is_in_service() {
-        true => (StatusCode::OK, "ready\n"),
-        false if health.drain().has_begun() => (unready, "draining\n"),
-        false => (unready, "not ready\n"),
+        true => (StatusCode::OK, "ready\n".into()),
+        false if health.drain().has_begun() => (unready, "draining\n".into()),
+        false => (unready, format!("not ready: this node {}\n", why_unready(&health))),
     }
+}
+
+/// This goes out on public ports too, so it has none of the status's details.
+fn why_unready(health: &Health) -> &'static str {
+    let status = health.status();
+    let slow = status.slow.map(Slowness::describe);
+    status.alarm.map(|_| "has an alarm").or(slow).unwrap_or("is starting, or waits for its group")
 }
 
 async fn render(State(health): State<Health>) -> String {
@@ -97,7 +104,9 @@ async fn render(State(health): State<Health>) -> String {
     metrics::gauge!("kestrel_draining").set(u8::from(health.drain().has_begun()));
     metrics::gauge!("kestrel_build_info", "version" => RELEASE).set(1);
     metrics::gauge!("kestrel_protocol_version").set(kestrel_protocol::VERSION);
-    metrics::gauge!("kestrel_slow").set(u8::from(health.status().slow.is_some()));
+    let status = health.status();
+    metrics::gauge!("kestrel_slow").set(u8::from(status.slow.is_some()));
+    problems::export(&status.details);
     metrics::gauge!("kestrel_longest_open_sync_seconds").set(kestrel_faults::longest_open_sync());
     // An alert on a counter that is absent until it counts would miss the first increase.
     metrics::counter!("kestrel_false_data_total").increment(0);

@@ -45,6 +45,7 @@ use kestrel_machine::segments;
 pub use kestrel_machine::{
     Progress, SEGMENT_LIST, SEGMENTS, Segment, Step, expand, holding, sealed,
 };
+pub use kestrel_node::archive::RESTORE_LOSS;
 pub use leader::{Owner, Retention, group_archive, open_archive};
 pub use leading::{problem, while_leading};
 pub use lineage::{Life, Lineage};
@@ -55,4 +56,4 @@ pub use sharing::{Probe, Unshared, serve_probes};
 pub use stored::fetch_segment;
 pub use survey::Survey;
 pub use tail::{Tail, Witness, last_stored, last_witness, list_pieces};
-pub use watch::{PIECE_INTERVAL, RESTORE_LOSS, Watch};
+pub use watch::{PIECE_INTERVAL, Watch};

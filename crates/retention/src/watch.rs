@@ -14,12 +14,11 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
+use crate::RESTORE_LOSS;
 use crate::{Lineage, epochs::Timeline, sharing::Sharing, twins::Lookout};
 
 /// How often a leader stores what its group has gained.
 pub const PIECE_INTERVAL: Duration = Duration::from_secs(2);
-/// The most that a restore from the archive loses without being told to.
-pub const RESTORE_LOSS: Duration = Duration::from_secs(10);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const SHARING_INTERVAL: Duration = Duration::from_secs(10);
 /// How long a node that does not answer keeps a new leader's status pending.

@@ -61,6 +61,10 @@ pub struct Reading {
     pub awaits_holds: bool,
     /// See [`kestrel_chain::Chain::has_expired_backlog`].
     pub has_expired_backlog: bool,
+    /// Whether the head block expired more fresh payments than it made, or could have made none in time.
+    pub is_head_too_late: bool,
+    /// How long before the log's newest record the head block ended.
+    pub head_age: Duration,
     /// The chain's time to settle, if it has one.
     pub settle_within_ms: Option<u64>,
     /// Whether empty blocks are committing on time, and no transaction is open.
@@ -128,6 +132,7 @@ impl Reading {
         !self.harrowgate_reachable
             || !self.log_reachable
             || self.has_expired_backlog
+            || self.is_head_too_late
             || self.stalled_for > stall_after(params)
     }
 

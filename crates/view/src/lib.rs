@@ -9,6 +9,7 @@ pub mod health;
 pub mod history;
 pub mod load;
 pub mod parts;
+mod payments;
 pub mod read;
 pub mod sync;
 pub mod watchers;

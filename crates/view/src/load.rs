@@ -100,7 +100,14 @@ impl Load {
 
     /// Whether admission is turning sends away, or would.
     pub fn is_busy(&self, now: Instant) -> bool {
-        self.room(now).is_err() || self.has_expired_backlog() || self.state.lock().is_shedding(now)
+        self.why_busy(now).is_some()
+    }
+
+    pub fn why_busy(&self, now: Instant) -> Option<&'static str> {
+        let is_shedding = self.state.lock().is_shedding(now);
+        (self.room(now).err())
+            .or(self.has_expired_backlog().then_some("expired payments wait for their block"))
+            .or(is_shedding.then_some("more are offered than the chain can take"))
     }
 
     pub fn is_strained(&self, now: Instant) -> bool {

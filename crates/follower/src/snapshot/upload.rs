@@ -85,6 +85,10 @@ pub async fn archive_states(node: Node) -> anyhow::Result<()> {
         }
         problem.iter().for_each(|problem| tracing::warn!("{problem}"));
         failures = if problem.is_some() { failures + 1 } else { 0 };
+        if failures <= 1 {
+            let age = problem.is_some().then_some(Duration::ZERO);
+            uploader.node.health.set_age("snapshotFailingMs", age);
+        }
         let problem = problem.filter(|_| failures >= FAILURES_TO_REPORT);
         is_failing.set(u8::from(problem.is_some()));
         uploader.node.health.set(PROBLEM, problem);

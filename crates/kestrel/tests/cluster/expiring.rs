@@ -177,7 +177,7 @@ async fn no_new_send_is_taken_until_a_block_has_refused_what_has_expired() {
         eventually("a send that is shed", is_shed).await;
         assert_expired(ask(&net, node, SEND, json!([expired.raw])).await);
     }
-    stalled_saying(net.home(), ".kestrel", "Payments have expired").await;
+    stalled_saying(net.home(), ".kestrel", "no new one is taken until a block has refused").await;
 
     signal_all(&net, Role::Builder, Signal::SIGCONT);
     assert_nothing_was_paid(&net).await;

@@ -280,7 +280,9 @@ impl Devnet {
         let ran = self.run(&["status", "--json"]).await;
         let status: Value = serde_json::from_str(&ran.stdout).unwrap();
         let alarmed = status["nodes"].as_array().unwrap().iter().any(|n| n["alarm"].is_object());
-        let fails = ["stalled", "unrestorable", "leaderUnseen"].iter().any(|it| status[it] == true);
+        let fails = ["stalled", "degraded", "unrestorable", "leaderUnseen"]
+            .iter()
+            .any(|it| status[it] == true);
         assert_eq!(ran.code, Some(i32::from(fails || alarmed)), "{ran:#?}");
         status
     }

@@ -10,6 +10,7 @@ use kestrel_net::Net;
 use kestrel_node::{
     cause::Cause,
     participants,
+    problems::Problems,
     survey::{self, NodeReport},
 };
 use parking_lot::Mutex;
@@ -82,6 +83,7 @@ impl RollCall {
         let shown = json!({
             "nodes": nodes.iter().map(shown).collect::<Vec<_>>(),
             "missing": cause.missing,
+            "problems": Problems::find(&nodes).summaries(),
             "stoodInFor": Vec::from_iter(participants::mandates(&nodes).absences.into_keys()),
             "round": number,
         });

@@ -14,6 +14,7 @@ use crate::{
     health::Reading,
     history::writer::Writer,
     parts::Parts,
+    payments::PaymentWatch,
 };
 
 /// Turns that may wait for this thread. Past this the driver waits, lags, and admission closes.
@@ -41,6 +42,7 @@ impl Publisher {
         let Parts { blocks, sync, load, pending, .. } = &self.parts;
         let mut tracker = Tracker::new(&self.parts, refusals);
         let (mut exported_at, mut caught_up_at) = (Instant::now(), None);
+        let mut payments = PaymentWatch::default();
         for turn in turns {
             sync.progress.heartbeat().terms.inspect(|terms| blocks.note_terms(*terms));
             sync.marks.begin_turn(turn.mark);
@@ -74,6 +76,10 @@ impl Publisher {
             if is_starting || now - exported_at >= TICK {
                 exported_at = now;
                 self.export(&reading, now);
+                let shedding = load.why_busy(now);
+                for (key, problem) in payments.problems(&reading, &blocks.params(), shedding, now) {
+                    self.health.set(key, problem);
+                }
                 pending.release_snapshot(now);
             }
         }

@@ -67,6 +67,7 @@ pub struct Tracker {
     harrowgate_reachable: bool,
     /// The last commit. Every interval has a block, so one is always due.
     moved_at: Instant,
+    is_head_too_late: bool,
     outage_backlog: OutageBacklog,
     /// Whether events are happening now, rather than being replayed after a start.
     pub is_live: bool,
@@ -85,6 +86,7 @@ impl Tracker {
             reviewed_at: Instant::now(),
             harrowgate_reachable: true,
             moved_at: Instant::now(),
+            is_head_too_late: false,
             outage_backlog: OutageBacklog::default(),
             is_live: false,
             blocks,
@@ -120,7 +122,10 @@ impl Tracker {
                 Event::Superseded(block) => self.supersede(block),
                 Event::Ordered { block, .. } => self.order(*block),
                 Event::Proved(block) => self.prove(*block),
-                Event::Finalized(block) => finalized.push(self.finalize(block)?),
+                Event::Finalized(block) => {
+                    self.is_head_too_late = self.is_too_late(block, turn);
+                    finalized.push(self.finalize(block)?);
+                }
             }
         }
         self.take_back(turn);
@@ -293,12 +298,17 @@ impl Tracker {
         let proved = self.view.in_flight.iter().filter(|l| *l.proving.lock() == BlockStage::Proved);
         let is_outage = !progress.has_heard_harrowgate(OUTAGE, now);
         let (head_end, read_end) = (self.view.head().block.end(), of_pending_block.read_end);
+        let head_ms = self.view.head().block.manifest.v2().map(|it| it.end_ms);
+        let head_age_ms =
+            head_ms.filter(|ms| *ms > 0).map(|ms| progress.read_ms().saturating_sub(ms));
         let reading = Reading {
             outage_records: self.outage_backlog.count(head_end, read_end, is_outage),
             oldest: oldest.map(|live| *live.proving.lock()),
             proved_for: proved_at.map_or(Duration::ZERO, |at| now.saturating_duration_since(*at)),
             proved_txs: proved.map(|live| live.outcome_count() as u64).sum(),
             stalled_for: now - self.moved_at,
+            is_head_too_late: self.is_head_too_late,
+            head_age: Duration::from_millis(head_age_ms.unwrap_or(0)),
             harrowgate_reachable: progress.harrowgate_reachable(now),
             log_reachable: progress.log_reachable(now),
             ..of_pending_block

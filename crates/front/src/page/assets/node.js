@@ -17,7 +17,9 @@
  * }} NodeHealth
  * @typedef {{
  *   node: string, chainId: number, floorMs: number, timeline: Timeline,
- *   health: { nodes: NodeHealth[], missing: string[], stoodInFor: string[], round: number } | null,
+ *   health: {
+ *     nodes: NodeHealth[], missing: string[], problems?: string[], stoodInFor: string[], round: number,
+ *   } | null,
  *   waitingFor: string | null, isBehind: boolean, peersHearHarrowgate: boolean,
  * }} Overview
  * @typedef {{

@@ -65,10 +65,13 @@ function progress(pipeline, overview) {
   if (pipeline.waitingFor === "harrowgate")
     cause += ". The outcomes of open transactions are unknown";
   if (isBehind) cause += `. ${BEHIND}`;
+  const problems = health?.problems ?? [];
+  if (problems.length) cause = `${problems.join(". ")}: see \`kestrel status\`. ${cause}`;
   if (pipeline.stalled || health?.missing.length) return ["Stalled", "bad", cause];
   if (!health) return ["Checking", "warn", "This node is asking the others how they are."];
   if (pipeline.checking) return ["Checking", "warn", `${NO_COMMIT} ${cause}`];
   if (health.stoodInFor.length) cause += `. Deputies stand in for ${health.stoodInFor.join(", ")}`;
+  if (problems.length) return ["Needs attention", "bad", cause];
   return pipeline.busy
     ? ["Busy", "warn", `Turning sends away. ${cause}`]
     : ["Running", "good", cause];

@@ -150,7 +150,7 @@ function steps(story) {
   const committed = failure ? `${failure} made final` : "Committed by Harrowgate";
   if (status.status === "unknown")
     return [accepted, ...["In a block", proved, committed].map((title) => step(title, "Unknown"))];
-  const verb = status.reason ? "Dropped from" : "Proposed in";
+  const verb = isRefused ? "Dropped from" : "Proposed in";
   const place = block === null ? "a block" : `block ${count(block)}`;
   return [
     accepted,

@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use kestrel_chain::Tx;
-use kestrel_protocol::{Position, deadline::Deadlines, ledger::Heartbeat};
+use kestrel_chain::{Block, Refusal, Tx};
+use kestrel_protocol::{Position, Reason, deadline::Deadlines, ledger::Heartbeat};
 use kestrel_refusals::{Expiry, Ticket};
 use kestrel_rpc_types::status::{Stage, Status};
 
@@ -37,6 +37,21 @@ impl Tracker {
             self.expiring = self.record_expired(turn);
             self.show_if_archived();
         }
+    }
+
+    /// Whether the block after the head expired more payments than it made, or is empty and commits
+    /// too late for any. Those that had waited for a nonce do not count, so no wallet can cause this.
+    pub(super) fn is_too_late(&self, block: &Block, turn: &Turn) -> bool {
+        let (Some(within_ms), Some(manifest)) =
+            (turn.reading.settle_within_ms, block.manifest.v2())
+        else {
+            return false;
+        };
+        let start = self.view.head().block.end();
+        let is_fresh = |it: &&Refusal| it.reason == Reason::Expired && it.tx.position >= start;
+        let is_late = |now: Heartbeat| now.time_ms > manifest.end_ms + within_ms;
+        block.refusals.iter().filter(is_fresh).count() > block.txs.len()
+            || self.is_live && block.txs.is_empty() && turn.heartbeat.is_some_and(is_late)
     }
 
     /// Records what the turn's heartbeat expires. Timestamps rise with positions.

@@ -4,16 +4,18 @@
 use std::time::Duration;
 
 use humantime::format_duration;
-use kestrel_node::survey::NodeReport;
 use kestrel_protocol::Role;
-use kestrel_retention::RESTORE_LOSS;
+
+use crate::{archive::RESTORE_LOSS, survey::NodeReport};
 
 /// How long sealed segments may wait with none of them being archived. It is two calls' time limits.
 const SEGMENT_WAIT: Duration = Duration::from_secs(120);
+/// How long uploads of the state may go on failing. One fails whenever a follower restarts.
+const SNAPSHOT_WAIT: Duration = Duration::from_secs(300);
 const REPORTED: &str = "archiveTailProblem";
 
 /// Whether it is too soon to judge.
-pub(super) fn is_unsettled(nodes: &[NodeReport]) -> bool {
+pub fn is_unsettled(nodes: &[NodeReport]) -> bool {
     nodes.iter().any(is_unproved)
 }
 
@@ -40,6 +42,10 @@ pub(super) fn problems(nodes: &[NodeReport]) -> Vec<String> {
         problems.extend(node.detail("archiveDamage").map(str::to_owned));
         problems.extend(delays(node).map(|delay| format!("{} leads, and {delay}", node.name)));
     }
+    problems.extend(nodes.iter().find_map(|node| {
+        let age = shown(span(node, "snapshotFailingMs").filter(|age| *age > SNAPSHOT_WAIT)?);
+        Some(format!("{} has failed to archive the state for {age}", node.name))
+    }));
     problems
 }
 
@@ -52,7 +58,7 @@ fn leaders(nodes: &[NodeReport], role: Role) -> impl Iterator<Item = &NodeReport
 }
 
 /// How long the chain would serve if the archive went away now, or that it has no lease at all.
-pub(super) fn lease(nodes: &[NodeReport]) -> Option<String> {
+pub fn lease(nodes: &[NodeReport]) -> Option<String> {
     let is_replica = |node: &&NodeReport| matches!(node.role, Role::Log | Role::Ledger);
     let leaders = nodes.iter().filter(is_replica).filter(|node| node.leads());
     if leaders.clone().any(|node| !node.details.contains_key("hasArchive")) {
@@ -65,7 +71,7 @@ pub(super) fn lease(nodes: &[NodeReport]) -> Option<String> {
 }
 
 /// A line for each group that says how old its oldest check is.
-pub(super) fn checks(nodes: &[NodeReport]) -> impl Iterator<Item = String> {
+pub fn checks(nodes: &[NodeReport]) -> impl Iterator<Item = String> {
     nodes.iter().filter(|node| node.leads()).filter_map(|node| {
         let (role, age) = (node.role, shown(span(node, "archiveCheckAgeMs")?));
         Some(match node.details.contains_key("archiveFirstPass") {
@@ -102,9 +108,8 @@ fn shown(span: Duration) -> impl std::fmt::Display {
 
 #[cfg(test)]
 mod tests {
-    use kestrel_node::Health;
-
     use super::*;
+    use crate::Health;
 
     /// What `status` says of a leader whose work set these ages, and then hung without any error.
     fn judge(ages: &[(&'static str, Duration)], is_pending: bool) -> Vec<String> {
@@ -124,6 +129,7 @@ mod tests {
         for (key, limit, words) in [
             ("archiveLagMs", RESTORE_LOSS, "behind the log"),
             ("archiveWaitMs", SEGMENT_WAIT, "none of the log's sealed segments"),
+            ("snapshotFailingMs", SNAPSHOT_WAIT, "archive the state"),
             ("archiveCheckAgeMs", Duration::from_secs(3_600), "the limit is 1h"),
         ] {
             assert_eq!(judge(&[(key, Duration::ZERO)], false), [""; 0]);
