@@ -861,6 +861,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [One frozen ledger replica cost the commands 30 s a call](bugs/commands-wait-for-frozen-replica.md)
 - [The documents disagreed in twenty places](bugs/documents-that-disagreed.md)
 - [Renewed keys were ignored, and two values misread, in silence](bugs/files-that-were-misread-in-silence.md) (overturned by: [a-transfer-of-5-000-moved-five](bugs/a-transfer-of-5-000-moved-five.md), for the amounts of commands)
+- [Health checks passed while nobody was paid](bugs/health-checks-passed-while-nobody-was-paid.md)
 - [`init` wrote deployments that were unsafe or of no use](bugs/init-accepts-unsafe-deployments.md)
 - [`init` misread values, and said false things of a running chain](bugs/init-misread-and-misled.md)
 - [`init` removed voters if the chain was bootstrapped from a copy of the folder](bugs/init-removed-voters.md)
