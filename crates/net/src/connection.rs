@@ -61,6 +61,8 @@ struct State {
     unwritten: Vec<u8>,
     /// The room that those frames have taken.
     taken_bytes: usize,
+    /// All the room that frames have ever taken.
+    sent_bytes: u64,
     calls: BTreeMap<u64, Call>,
     /// How many calls this end has opened.
     opened: u64,
@@ -127,6 +129,19 @@ impl Connection {
         }
     }
 
+    pub fn sent_bytes(&self) -> u64 {
+        self.state.lock().sent_bytes
+    }
+
+    /// Sends this many bytes, rounded up to a frame's, which the other end ignores.
+    pub async fn pad(&self, bytes: usize) -> Result<(), CallError> {
+        static ZEROS: [u8; 16 << 10] = [0; _];
+        for _ in 0..bytes.div_ceil(ZEROS.len()) {
+            self.write(frame::weight(ZEROS.len()), |it| it.push(Kind::Pong, 0, &ZEROS)).await?;
+        }
+        Ok(())
+    }
+
     /// Waits for room for frames of this weight, which `push` then adds.
     async fn write<T>(
         &self,
@@ -137,6 +152,7 @@ impl Connection {
         let mut state = self.state.lock();
         room.ok().filter(|_| state.closed.is_none()).ok_or_else(|| state.why_ended())?.forget();
         state.taken_bytes += weight;
+        state.sent_bytes += weight as u64;
         let pushed = push(&mut state);
         drop(state);
         self.writer.wake();

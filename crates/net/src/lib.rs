@@ -56,6 +56,7 @@ mod ticks;
 pub mod tls;
 pub mod topology;
 mod versions;
+mod warmth;
 
 pub use beat::{Beat, Pause};
 pub use blocking::blocking;

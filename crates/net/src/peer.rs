@@ -199,6 +199,12 @@ impl Peer {
         &self.name
     }
 
+    /// The connection that a small call would take, if it is open.
+    pub(crate) fn connected(&self) -> Option<Arc<Connection>> {
+        let connection = self.dial.lock().as_ref()?.peek()?.as_ref().ok()?.connection.clone();
+        (!connection.is_closed()).then_some(connection)
+    }
+
     pub(crate) fn named_leader(&self) -> Option<String> {
         self.leader.lock().as_deref().map(str::to_owned)
     }

@@ -1,5 +1,8 @@
 //! A caller at one of three distant sites, each of which has a replica of both groups.
 
+#[path = "relay/counters.rs"]
+mod counters;
+
 use std::{
     future::ready,
     sync::{
@@ -39,6 +42,10 @@ const REPLICAS: [(&str, Role); 6] = [
 #[derive(Clone, Serialize, Deserialize)]
 struct Who;
 call!(Who => String, "/test/Who", &[Role::Rpc]);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Load(bytes::Bytes);
+call!(Load => (), "/test/Load", &[Role::Rpc]);
 
 /// A node's site is the digit in its name. The caller is at site 0, and `log-1` leads.
 struct Rig {
@@ -95,6 +102,25 @@ impl Rig {
 
 async fn answerer(group: Group) -> String {
     group.call(&Who, LONG).await.unwrap()
+}
+
+#[tokio::test]
+async fn only_a_load_has_padding_sent_and_the_far_replicas_go_on_answering() {
+    let rig = Rig::start().await;
+    let topology = rig.rpc.topology();
+    let padding = || counters::read(&topology.nodes[0].ops, "kestrel_net_padding_bytes_total");
+    rig.rpc.spawn(rig.rpc.clone().keep_warm(Role::Log));
+    rig.replicas[1].0.net.handle(|_, _: Load| ready(Ok(())));
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(padding().await, 0);
+    // This is more than the first step on each of the four connections to far replicas.
+    let load = async {
+        while padding().await <= 4 * (32 << 10) {
+            rig.log().call(&Load(vec![0; 100_000].into()), LONG).await.unwrap();
+        }
+    };
+    tokio::time::timeout(LONG, load).await.unwrap();
+    assert_eq!(rig.rpc.peer("log-2").call(&Who, LONG).await.unwrap(), "log-2");
 }
 
 #[tokio::test]

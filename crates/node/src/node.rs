@@ -170,6 +170,8 @@ impl Node {
         if matches!(role, Role::Rpc | Role::Front | Role::Builder) {
             let health = health.clone();
             net.spawn(net.clone().watch_replicas(move |it| health.set_isolated(it)));
+            net.spawn(net.clone().keep_warm(Role::Log));
+            net.spawn(net.clone().keep_warm(Role::Ledger));
         }
         net.spawn(async move {
             let _lock = lock;

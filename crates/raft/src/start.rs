@@ -119,6 +119,7 @@ impl<M: Machine> Replica<M> {
         consult_mark(node, identity, log.clone(), &applier, &quorum).await?;
 
         let (net, carriers) = (node.net.clone(), Carriers::new(node.net.clone()));
+        net.spawn(carriers.clone().keep_warm(node.role, log.clone()));
         let network = Network {
             net,
             quorum: quorum.clone(),

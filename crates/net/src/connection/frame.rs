@@ -17,6 +17,7 @@ pub enum Kind {
     Hello = b'K',
     /// Asks for any frame in return.
     Ping = 1,
+    /// Any bytes in it are [padding](crate::warmth).
     Pong = 2,
     /// The leader of the callee's group for all further replies, or nothing if it knows of none.
     Leader = 3,

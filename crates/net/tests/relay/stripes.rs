@@ -12,11 +12,7 @@ use kestrel_protocol::{
     Position, Role,
     log::{Entry, FollowLog, LogBatch, Record, SignedTx},
 };
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
-    time::timeout,
-};
+use tokio::time::timeout;
 
 /// Two of three are large.
 fn record(position: u64) -> Record {
@@ -29,12 +25,7 @@ fn record(position: u64) -> Record {
 }
 
 async fn striped_items(ops: &str) -> u64 {
-    let mut socket = TcpStream::connect(ops.trim_start_matches("http://")).await.unwrap();
-    socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await.unwrap();
-    let mut page = String::new();
-    socket.read_to_string(&mut page).await.unwrap();
-    let count = |line: &str| line.strip_prefix("kestrel_net_striped_items_total ")?.parse().ok();
-    page.lines().find_map(count).unwrap_or(0)
+    crate::counters::read(ops, "kestrel_net_striped_items_total").await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -57,6 +57,8 @@ struct Newest {
     /// Consecutive, and ending at `last`.
     cache: VecDeque<Entry>,
     cache_bytes: usize,
+    /// Of all the commands since it was opened.
+    appended_bytes: u64,
     /// When it began to sync a vote, while it does.
     voting_since: Option<Instant>,
 }
@@ -98,8 +100,14 @@ impl Log {
     /// Reads the log back, dropping a torn last record and refusing a damaged one.
     pub fn open(folder: PathBuf, quorum: QuorumTracker) -> Result<Self, Fatal> {
         let (writer, state, last) = Writer::open(&folder).map_err(|it| Fatal::io(&folder, &it))?;
-        let newest =
-            Newest { state, last, cache: VecDeque::new(), cache_bytes: 0, voting_since: None };
+        let newest = Newest {
+            state,
+            last,
+            cache: VecDeque::new(),
+            cache_bytes: 0,
+            appended_bytes: 0,
+            voting_since: None,
+        };
         Ok(Self {
             newest: Arc::new(newest.into()),
             writer: writer.into(),
@@ -124,6 +132,10 @@ impl Log {
         self.newest.lock().span()
     }
 
+    pub fn appended_bytes(&self) -> u64 {
+        self.newest.lock().appended_bytes
+    }
+
     pub fn size_bytes(&self) -> u64 {
         self.writer.index.lock().bytes()
     }
@@ -144,7 +156,9 @@ impl Log {
         let synced_end = self.writer.index.lock().end();
         let mut newest = self.newest.lock();
         newest.last = entries.last().map(|last| last.log_id).or(newest.last);
-        newest.cache_bytes += entries.iter().map(command_bytes).sum::<usize>();
+        let bytes: usize = entries.iter().map(command_bytes).sum();
+        newest.cache_bytes += bytes;
+        newest.appended_bytes += bytes as u64;
         newest.cache.extend(entries.iter().cloned());
         newest.evict_while(|newest, index| {
             index < synced_end

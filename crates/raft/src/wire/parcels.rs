@@ -15,6 +15,7 @@ use std::{
 };
 
 use kestrel_net::{Net, Peer, Progress};
+use kestrel_protocol::Role;
 use openraft::raft::AppendEntriesRequest;
 use parking_lot::Mutex;
 use tokio::{
@@ -24,7 +25,10 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use super::calls::{Append, Parcel};
-use crate::types::{Types, command_bytes};
+use crate::{
+    store::log::Log,
+    types::{Types, command_bytes},
+};
 
 /// Routine entries reach this size at about 14 MB/s. Below that, one connection is enough and cheaper.
 const LEAST_PARCEL_BYTES: usize = 128 << 10;
@@ -44,7 +48,7 @@ pub struct Carriers {
     by_member: Arc<Mutex<HashMap<String, Arc<Carrier>>>>,
 }
 
-/// The connections to one member, each made when it is first needed, with its bytes in flight.
+/// The connections to one member, each with its bytes in flight.
 pub struct Carrier {
     connections: [(Peer, AtomicUsize); CONNECTIONS],
     /// Of all its parcels, since each waits for its share of the link and then for its turn.
@@ -67,6 +71,12 @@ impl Carriers {
             pool: self.pool.clone(),
         };
         self.by_member.lock().entry(member.to_owned()).or_insert_with(|| new().into()).clone()
+    }
+
+    /// Keeps the connections to the other replicas ready for the day that this one leads.
+    pub async fn keep_warm(self, group: Role, log: Log) -> ! {
+        let peers = |name: &str| self.to(name).connections.iter().map(|it| it.0.clone()).collect();
+        self.net.clone().keep_warm_to_lead(group, peers, move || log.appended_bytes()).await
     }
 
     /// Whether some member has had more of a parcel within `time`.

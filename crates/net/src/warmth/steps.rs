@@ -1,0 +1,110 @@
+//! How much padding one connection gets, and when.
+//!
+//! Each burst is twice the last, as TCP's own window grows, until one is as large as a failover needs.
+//! So no burst is much more than the link has just carried, and one that is slow ends the climb for a while.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// A new connection carries about half of this in a round trip.
+const FIRST_BYTES: u64 = 32 << 10;
+/// A socket has at most 4 MiB on its way, unless the system is told otherwise.
+const MOST_BYTES: u64 = 2 << 20;
+/// A burst need hold no more of the load than this, which is half of what gathers in an election.
+const BURST_MS: u64 = 400;
+/// A burst of twice the window takes a little over two round trips. One that takes this long has queued.
+const SLOW_ROUND_TRIPS: u32 = 3;
+const SLOW_MARGIN: Duration = Duration::from_millis(20);
+/// The pause after a slow burst. It doubles until a burst of that size has been quick.
+const LEAST_PAUSE: Duration = Duration::from_secs(2);
+/// A lost packet narrows a window, so the last burst is repeated this often.
+const LONGEST_PAUSE: Duration = Duration::from_secs(300);
+
+#[derive(Default)]
+pub struct Steps {
+    /// The last burst that was quick and when, or half of a later one that was not.
+    carried: Option<(u64, Instant)>,
+    /// The last slow burst, when that was, and the pause after it.
+    slow: Option<(u64, Instant, Duration)>,
+}
+
+impl Steps {
+    /// Whether a `load` of this many bytes a second would wait for a new connection's window.
+    pub fn is_worth_it(load: u64) -> bool {
+        wanted_bytes(load) >= FIRST_BYTES
+    }
+
+    /// The size of the burst to send now, if any.
+    pub fn due(&self, load: u64, now: Instant) -> Option<u64> {
+        if self.slow.is_some_and(|(_, at, pause)| now < at + pause) {
+            return None;
+        }
+        match self.carried {
+            None => Some(FIRST_BYTES),
+            Some((bytes, _)) if 2 * bytes <= wanted_bytes(load) => Some(FIRST_BYTES.max(2 * bytes)),
+            Some((_, at)) => (now >= at + LONGEST_PAUSE).then(|| 1 << wanted_bytes(load).ilog2()),
+        }
+    }
+
+    /// Notes what a burst `took`, if it arrived at all.
+    pub fn taken(
+        &mut self,
+        bytes: u64,
+        took: Option<Duration>,
+        round_trip: Duration,
+        now: Instant,
+    ) {
+        if took.is_some_and(|took| took <= SLOW_ROUND_TRIPS * round_trip + SLOW_MARGIN) {
+            self.carried = Some((bytes, now));
+            self.slow.take_if(|(slow_bytes, ..)| *slow_bytes <= bytes);
+        } else {
+            let pause = self.slow.map_or(LEAST_PAUSE, |(.., pause)| LONGEST_PAUSE.min(2 * pause));
+            // The next burst is half of this one.
+            (self.carried, self.slow) = (Some((bytes / 4, now)), Some((bytes, now, pause)));
+        }
+    }
+}
+
+fn wanted_bytes(load: u64) -> u64 {
+    MOST_BYTES.min(load.saturating_mul(BURST_MS) / 1_000)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROUND_TRIP: Duration = Duration::from_millis(90);
+    const HOUR_S: u64 = 3_600;
+
+    /// The second and the KiB of each burst in an hour, on a link that carries `width` bytes a second.
+    fn bursts(load: u64, width: u64) -> Vec<(u64, u64)> {
+        let (mut steps, start) = (Steps::default(), Instant::now());
+        let step = |second| {
+            let now = start + Duration::from_secs(second);
+            let bytes = steps.due(load, now)?;
+            let took = ROUND_TRIP + Duration::from_secs_f64(bytes as f64 / width as f64);
+            steps.taken(bytes, Some(took), ROUND_TRIP, now);
+            Some((second, bytes >> 10))
+        };
+        (0..HOUR_S).filter_map(step).collect()
+    }
+
+    #[test]
+    fn bursts_double_up_to_what_the_load_needs_and_then_come_seldom() {
+        let climb = [(0, 32), (1, 64), (2, 128), (3, 256), (4, 512), (5, 1_024), (6, 2_048)];
+        let heavy = bursts(24_000_000, 100_000_000);
+        assert_eq!((&heavy[..7], heavy[7]), (&climb[..], (306, 2_048)));
+        assert_eq!(bursts(300_000, 100_000_000)[..3], [(0, 32), (1, 64), (301, 64)]);
+        assert!(!Steps::is_worth_it(50_000));
+    }
+
+    #[test]
+    fn a_narrow_link_is_never_held_up_for_long_and_carries_almost_no_padding() {
+        for width in [100_000, 500_000, 3_000_000] {
+            let sizes = Vec::from_iter(bursts(24_000_000, width).iter().map(|it| it.1 << 10));
+            assert!(sizes.iter().all(|bytes| *bytes < width * 2 / 5), "{width}: {sizes:?}");
+            assert!(sizes.iter().sum::<u64>() < width * HOUR_S / 300, "{width}: {sizes:?}");
+        }
+    }
+}
