@@ -118,6 +118,13 @@ impl Elections {
         self.with(|policy, now_ms| policy.listens_to(leader, now_ms))
     }
 
+    /// Waits until this replica has heard its leader again, or has given it up.
+    pub async fn until_decided(&self) {
+        while self.with(|policy, now_ms| policy.is_undecided(now_ms)) {
+            tokio::time::sleep(STEP / 2).await;
+        }
+    }
+
     pub fn answer(&self, caller: &str, Probe(report): Probe) -> Report {
         self.with(|policy, now_ms| {
             policy.peers.hear(member_id(caller), report, None, now_ms);
@@ -356,7 +363,7 @@ impl Meter {
         let (own, written) = (&mut policy.peers.own, raft.last_log_index.unwrap_or(0));
         own.sync_ms = self.syncing.observe(written, index(synced), now_ms);
         own.apply_ms = self.applying.observe(index(raft.local_committed), applied.index, now_ms);
-        (own.applied_ms, own.vouches) = (applied.now_ms, vouches);
+        (own.applied_ms, own.vouches, own.last_index) = (applied.now_ms, vouches, Some(written));
     }
 }
 

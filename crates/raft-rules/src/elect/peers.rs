@@ -3,7 +3,10 @@
 
 mod sites;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    cmp::Ordering,
+    collections::{BTreeMap, VecDeque},
+};
 
 use itertools::Itertools;
 use kestrel_node::Slowness;
@@ -64,6 +67,9 @@ pub struct Report {
     /// It would serve nobody, so it should lead only if no other could either.
     #[serde(default)]
     pub lacks_permit: bool,
+    /// Where its log ends.
+    #[serde(default)]
+    pub last_index: Option<u64>,
 }
 
 #[derive(Default)]
@@ -103,7 +109,11 @@ impl Peer {
     /// It grows from the moment that a reply is overdue, so a dead peer is merely very far away.
     fn round_trip_ms(&self, now_ms: u64) -> u64 {
         let overdue_ms = now_ms.saturating_sub(self.answered_ms + PROBE_INTERVAL_MS);
-        median(self.samples_ms.iter().copied()).max(overdue_ms)
+        self.usual_ms().max(overdue_ms)
+    }
+
+    fn usual_ms(&self) -> u64 {
+        median(self.samples_ms.iter().copied())
     }
 }
 
@@ -203,6 +213,22 @@ impl Peers {
     /// The round trip from `id` within which a majority answers.
     pub fn quorum_round_trip_ms(&self, id: MemberId) -> u64 {
         median(self.reports().map(|(other, _)| self.round_trip_ms(id, other)))
+    }
+
+    /// The same from this replica as it was while all answered, plus the time by which a majority is now
+    /// late. So the loss of its nearer voters does not lengthen it, and an overload does.
+    pub fn usual_round_trip_ms(&self) -> u64 {
+        let usual_ms = |id| self.others.get(&id).map_or(0, Peer::usual_ms);
+        let late_ms = |id| self.round_trip_ms(self.me, id).saturating_sub(usual_ms(id));
+        let voters = || self.reports().map(|(id, _)| id);
+        let sum_ms = median(voters().map(usual_ms)) + median(voters().map(late_ms));
+        sum_ms.min(self.quorum_round_trip_ms(self.me))
+    }
+
+    /// How the log of `id` compares with this replica's, if both have said.
+    pub fn compare_log(&self, id: MemberId) -> Ordering {
+        let ends = self.report(id).last_index.zip(self.own.last_index);
+        ends.map_or(Ordering::Equal, |(theirs, own)| theirs.cmp(&own))
     }
 
     /// How long a majority takes to sync what `id` sends, and to say so.

@@ -1,6 +1,8 @@
 //! When a replica stands for election, and when it stops listening to a slow leader. It is a pure
 //! state machine: time, measurements and chance are its inputs.
 
+use std::cmp::Ordering;
+
 use kestrel_node::excess::{Tolerance, excess_ms};
 
 use super::{
@@ -115,6 +117,16 @@ impl Policy {
             && now_ms < self.loyal_until_ms()
     }
 
+    /// Whether a pre-vote should wait for its answer. A voter that is far from a silent leader gives it up
+    /// later than the candidate did, and a refusal would cost the candidate its turn.
+    pub fn is_undecided(&self, now_ms: u64) -> bool {
+        self.is_loyal(now_ms) && self.has_fallen_silent(now_ms)
+    }
+
+    fn has_fallen_silent(&self, at_ms: u64) -> bool {
+        self.ballot.has_leader && at_ms >= self.ballot.heard_ms + LOYALTY_MS
+    }
+
     /// Gives the candidate time to sync its own vote, which nobody else sees. That is done once,
     /// so that a candidate which cannot win holds nobody up for good.
     pub fn granted_pre_vote(&mut self, now_ms: u64) {
@@ -146,7 +158,8 @@ impl Policy {
         // Heartbeats wait their turn on the leader's link, as probes do.
         let loaded = self.leader().filter(|leader| self.peers.load(*leader) > 0);
         let queued_ms = loaded.map_or(0, |it| self.peers.longest_probe_ms(it).min(TURN_ON_LINK_MS));
-        let silence_ms = LOYALTY_MS + 2 * self.round_trip_ms().max(queued_ms);
+        let round_trip_ms = self.peers.usual_round_trip_ms().min(LONGEST_MS);
+        let silence_ms = LOYALTY_MS + 2 * round_trip_ms.max(queued_ms);
         self.ballot.heard_ms + if self.ballot.has_leader { silence_ms } else { self.election_ms() }
     }
 
@@ -163,21 +176,29 @@ impl Policy {
             stood_ms.map(|at_ms| at_ms + pause_ms as u64),
             deferred_ms.map(|at_ms| at_ms + pause_ms as u64 + 2 * self.sync_ms()),
         ];
-        let turn_ms = first_ms + (TURN_MS + self.round_trip_ms()) * self.turns_ahead();
+        let turn_ms = first_ms + (TURN_MS + self.round_trip_ms()) * self.turns_ahead(now_ms);
         peers.may_stand() && after_ms.into_iter().flatten().fold(turn_ms, u64::max) <= now_ms
     }
 
     /// Those that would commit much sooner go first, and equals in [their order](Peers::succession). Two
     /// that stand at once cost the voters a second sync.
-    fn turns_ahead(&self) -> u64 {
+    ///
+    /// After a silence the logs have stood still for long enough to be compared. The longer then goes
+    /// first, since it would refuse the shorter its vote.
+    fn turns_ahead(&self, now_ms: u64) -> u64 {
         let (me, own_ms) = (self.peers.me, self.peers.commit_ms(self.peers.me));
         let rivals = self.peers.rivals(me).filter(|(id, _)| Some(*id) != self.leader());
         let place = |id| self.peers.succession(id, self.leader());
+        let are_still = self.has_fallen_silent(self.ballot.deserted_ms.unwrap_or(now_ms));
+        let goes_first = |id| {
+            let by_log = if are_still { self.peers.compare_log(id) } else { Ordering::Equal };
+            by_log.then_with(|| place(me).cmp(&place(id))).is_gt()
+        };
         let is_leaving = self.resignation.is_some() || self.peers.own.is_draining;
         let is_last = is_leaving || self.peers.should_give_way();
         let turns = rivals.map(|(id, rival_ms)| match excess_ms(own_ms, rival_ms) {
             _ if is_last => TURNS_FOR_QUICKER,
-            0 => u64::from(place(id) < place(me) && excess_ms(rival_ms, own_ms) == 0),
+            0 => u64::from(goes_first(id) && excess_ms(rival_ms, own_ms) == 0),
             _ => TURNS_FOR_QUICKER,
         });
         turns.sum()

@@ -64,6 +64,8 @@ struct World {
     /// The senders and receivers between which nothing arrives.
     cuts: BTreeSet<(usize, usize)>,
     trials: usize,
+    /// One way, between the first two sites, the first and the third, and the last two.
+    ways_ms: [u64; 3],
     now_ms: u64,
     random: StdRng,
 }
@@ -86,6 +88,7 @@ impl World {
             wins: Vec::new(),
             cuts: BTreeSet::new(),
             trials: 0,
+            ways_ms: [BETWEEN_SITES_MS; 3],
             now_ms: 0,
             random,
         };
@@ -96,7 +99,8 @@ impl World {
     /// Replica `n` is at site `n % 3`, and the sites' names are in the opposite order.
     fn at_three_sites(seed: u64) -> Self {
         let mut world = Self::new(seed, healthy());
-        let sites = (0..5).zip(["c", "b", "a", "c", "b"].map(String::from));
+        let voters = 0..world.replicas.len() as u64;
+        let sites = voters.zip(["c", "b", "a", "c", "b"].map(String::from));
         world.replicas.iter_mut().for_each(|it| it.policy.peers.sites = sites.clone().collect());
         world.run(5_000);
         world
@@ -151,7 +155,7 @@ impl World {
         let is_probe = matches!(message, Message::Probe(..) | Message::Reply(..));
         let sent_ms = if is_probe { self.now_ms } else { self.now_ms.max(sender.synced_ms) };
         let site = |id| sender.policy.peers.sites.get(&(id as u64));
-        let way_ms = if site(from) == site(to) { 0 } else { BETWEEN_SITES_MS };
+        let way_ms = if site(from) == site(to) { 0 } else { self.ways_ms[from % 3 + to % 3 - 1] };
         let link_ms = sender.link_ms() + receiver.link_ms() + way_ms;
         if !sender.machine.is_dead && !receiver.machine.is_dead && !self.cuts.contains(&(from, to))
         {
@@ -172,6 +176,7 @@ impl World {
         let (opposed, own) = (policy.peers.own.opposes, &mut policy.peers.own);
         own.sync_ms = machine.sync_ms / 2 + self.random.random_range(0..=machine.sync_ms);
         (own.apply_ms, own.vouches) = (machine.apply_ms, true);
+        own.last_index = Some(last.map_or(0, |(_, at_ms)| at_ms));
         own.inflow = if *leads && machine.queue_ms > 0 { FULL_RATE } else { 0 };
         if *leads {
             policy.peers.own.apply_ms += machine.load_ms;
@@ -215,6 +220,11 @@ impl World {
             return self.messages.entry(replica.synced_ms).or_default().push((from, to, message));
         }
         (!is_probe).then(|| replica.policy.saw(replica.vote, now_ms));
+        if matches!(message, Message::Ask { pre_vote: true, .. })
+            && replica.policy.is_undecided(now_ms)
+        {
+            return self.messages.entry(now_ms + STEP_MS).or_default().push((from, to, message));
+        }
         match message {
             Message::Probe(report, asked_ms) => {
                 replica.policy.peers.hear(from as u64, report, None, now_ms);
@@ -348,18 +358,59 @@ fn a_replica_with_no_permit_is_elected_only_if_no_other_has_one() {
 }
 
 #[test]
-fn a_lost_site_is_followed_by_the_first_of_the_others_and_a_lost_leader_by_its_neighbour() {
+fn a_lost_site_is_followed_by_the_largest_of_the_others_and_a_lost_leader_by_its_neighbour() {
     let as_expected = (0..4 * SEEDS).filter(|&seed| {
         let mut world = World::at_three_sites(seed);
         let (leader, size) = (world.leader(), world.replicas.len());
         let is_lost = |id: &usize| *id == leader || (seed % 4 < 2 && id % 3 == leader % 3);
         (0..size).filter(is_lost).for_each(|id| world.replicas[id].machine.is_dead = true);
         let sites = (0..size).filter(|id| !is_lost(id)).map(|id| id % 3);
-        let expected = sites.max_by_key(|site| (*site == leader % 3, *site));
+        let voters = |site: usize| (site..size).step_by(3).count();
+        let expected = sites.max_by_key(|site| (*site == leader % 3, voters(*site), *site));
         matches!(world.run(15_000)[..], [(..=900, next)] if Some(next % 3) == expected)
     });
     // A late message lets the second in line win now and then.
     assert!(as_expected.count() >= 34);
+}
+
+/// The median time to the election after the leader's site of two is lost, and how many of ten the other
+/// site of two wins. Only the replica `ahead` has the leader's last entry, if one is named.
+fn after_a_lost_site(ways_ms: [u64; 3], ahead: Option<usize>) -> (u64, usize) {
+    let mut wins = Vec::from_iter((0..SEEDS).map(|seed| {
+        let mut world = World::at_three_sites(2 * seed + 1);
+        world.ways_ms = ways_ms;
+        world.run(5_000);
+        while !world.leader().is_multiple_of(3) {
+            let leader = world.leader();
+            world.replicas[leader].policy.peers.own.successor = Some(0);
+            world.replicas[leader].policy.set_resignation(Some(Resignation::Announced));
+            world.run(2_000);
+            world.replicas[leader].policy.peers.own.successor = None;
+            world.replicas[leader].policy.set_resignation(None);
+            world.run(2_000);
+        }
+        [0, 3].into_iter().for_each(|id| world.replicas[id].machine.is_dead = true);
+        ahead.inspect(|id| world.replicas[*id].last = Some((world.replicas[*id].vote, 1)));
+        world.run(5_000)[0]
+    }));
+    wins.sort_unstable();
+    (wins[wins.len() / 2].0, wins.iter().filter(|(_, next)| next % 3 == 1).count())
+}
+
+#[test]
+fn a_lost_site_costs_the_usual_silence_and_two_round_trips_whichever_log_is_the_longest() {
+    // In steps of 10 ms the ways take 20 and 50. So the silence ends at 450 ms, and two trips take 200.
+    for ahead in [None, Some(1), Some(4)] {
+        let (at_ms, at_larger_site) = after_a_lost_site([10, 35, 45], ahead);
+        assert!(at_ms <= 670 && at_larger_site >= 9, "{ahead:?}: {at_ms}, {at_larger_site}");
+    }
+}
+
+#[test]
+fn a_voter_that_is_far_from_the_lost_leader_answers_a_pre_vote_once_it_has_given_that_up() {
+    // In steps of 10 ms its ways take 110. So that is 110 + 690 ms after the loss, and three ways follow.
+    let (at_ms, _) = after_a_lost_site([10, 100, 100], None);
+    assert!(at_ms <= 1_150, "{at_ms}");
 }
 
 #[test]

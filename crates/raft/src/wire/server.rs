@@ -175,6 +175,9 @@ impl<M: Machine> Server<M> {
     }
 
     async fn vote(&self, asked: AskVote) -> Result<Answer<VoteResponse<Types>>, CallError> {
+        if asked.pre_vote {
+            self.replica.0.elections.until_decided().await;
+        }
         let _turn = self.voting.lock().await;
         let (raft, sender) = (&self.replica.0.raft, self.replica.0.quorum.sender());
         let AskVote { request, pre_vote } = asked;

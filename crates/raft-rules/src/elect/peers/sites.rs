@@ -1,5 +1,7 @@
 //! What follows from where the voters are.
 
+use std::cmp::Reverse;
+
 use kestrel_net::FAR;
 
 use super::Peers;
@@ -8,10 +10,12 @@ use crate::types::MemberId;
 impl Peers {
     /// The order in which equally quick voters stand after `leader`. Both groups stay at their site if
     /// they can, and otherwise go to the same one, so their leaders seldom have to be brought together.
+    /// That is the site with the most voters, where a leader needs the fewest from afar.
     pub fn succession(&self, id: MemberId, leader: Option<MemberId>) -> impl Ord {
         let (site, home) = (self.sites.get(&id), leader.and_then(|leader| self.sites.get(&leader)));
         let successor = leader.and_then(|leader| self.report(leader).successor);
-        (successor != Some(id), site != home, site, id)
+        let voters = self.sites.values().filter(|other| Some(*other) == site).count();
+        (successor != Some(id), site != home, Reverse(voters), site, id)
     }
 
     /// Whether `id` is at another site, and not one round trip to it has lately been short.
