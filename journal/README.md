@@ -135,6 +135,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | [a-starved-leader](a-starved-leader.md) | A replica that is kept from running again and again reports those stops, so such a leader is replaced. |  |
 | [a-step-in-the-ledgers-memory](a-step-in-the-ledgers-memory.md) | Scans fill the tables' block cache for good, so the cache has 64 MiB. |  |
 | [a-version-for-the-cluster](a-version-for-the-cluster.md) | The active version is replicated, and the operator activates it once every node has promised to support it. |  |
+| [an-election-after-a-lost-site](an-election-after-a-lost-site.md) | The silence that ends a leader follows the usual round trips, the longest log stands first, and a far voter holds its answer back until it agrees. |  |
 | [an-encoding-that-can-grow](an-encoding-that-can-grow.md) | Calls and new Raft commands use postbag's slim format. |  |
 | [bad-disk-rule](bad-disk-rule.md) | A quorum is a majority that vouches for its disks, or else every voter. |  |
 | [bootstrapping-once](bootstrapping-once.md) | Only an operator starts a chain from genesis, and only once. |  |
@@ -162,6 +163,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | [sharing-wake-ups](sharing-wake-ups.md) | Periodic work keeps to common ticks, and an entry wakes fewer threads. What each change gains, and what did not pay. |  |
 | [slow-leaders](slow-leaders.md) | Replicas compare each other, and a majority deserts a slow leader. |  |
 | [tail-of-an-answer](tail-of-an-answer.md) | The tail of an answer came from threads waking together, not from the disk. |  |
+| [warm-connections](warm-connections.md) | Under load, idle connections to far replicas get padding in doubling bursts, so that a new leader carries the full rate at once. |  |
 | [what-a-replica-pays-for](what-a-replica-pays-for.md) | The replicas pay for messages. Their roofline, and what wider batches and slower loops gain and cost. | The linger is gone: [sharing-wake-ups](sharing-wake-ups.md). |
 | [what-an-edit-costs](what-an-edit-costs.md) | The ledger keeps to a beat, answers notices from memory, and keeps its lock off the path of each request. |  |
 | [what-the-stores-assume](what-the-stores-assume.md) | What replication assumed of its libraries, and what they really do. | Half-written records: [failed-syncs-and-copies](failed-syncs-and-copies.md) |
@@ -204,7 +206,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | [a-full-node-after-a-stall](a-full-node-after-a-stall.md) | After a minute without proofs, waiting stock wallets kept a one-core rpc node full for minutes. We saw late answers and no wrong one, but the checks never finished. It is not fixed. | [waiting-wallets-kept-a-node-full](bugs/waiting-wallets-kept-a-node-full.md), which has the cause and the fix |
 | [a-gate-steered-by-delay](a-gate-steered-by-delay.md) | Shed a send for the cost of its hash, when the time to append or to execute would be too long. Light callers pass a full gate. |  |
 | [a-header-for-web3](a-header-for-web3.md) | Leave the latest block's hashes out only at a URL that asks for it. | [wallets-beside-large-blocks](wallets-beside-large-blocks.md) |
-| [a-lost-site-and-a-sudden-load](a-lost-site-and-a-sudden-load.md) | The election after a lost site took under a second, and replication to the distant voter took the rest. The gate excuses no pause at the start of a load. Neither was changed. |  |
+| [a-lost-site-and-a-sudden-load](a-lost-site-and-a-sudden-load.md) | The election after a lost site took under a second, and replication to the distant voter took the rest. The gate excuses no pause at the start of a load. Neither was changed. | [warm-connections](warm-connections.md), for the slow link |
 | [a-private-chain](a-private-chain.md) | Tokens and rights decide what each wallet and bank can read. |  |
 | [a-proxys-connection-is-many-clients](a-proxys-connection-is-many-clients.md) | The port resets streams and keeps an account for each client of a proxy, and HAProxy speaks HTTP/1.1 to it. |  |
 | [a-request-for-a-few-microseconds](a-request-for-a-few-microseconds.md) | The port speaks HTTP/2 itself, a connection counts its own reserve, and a front gathers reads of accounts. |  |

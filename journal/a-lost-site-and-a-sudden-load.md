@@ -2,6 +2,7 @@
 
 - **Topic:** Wallets and the public ports
 - **Summary:** The election after a lost site took under a second, and replication to the distant voter took the rest. The gate excuses no pause at the start of a load. Neither was changed.
+- **Overturned by:** [warm-connections](warm-connections.md), for the slow link
 
 Two runs at three sites and 150,000 a second [left these questions](where-the-time-goes.md#what-stood-in-the-way-then). The answers come from their logs and from counters that were read every 5 s, so each is of one run.
 
