@@ -7,7 +7,7 @@
 //!
 //! - The load is open loop: no arrival waits for an answer, and latency runs from the scheduled
 //!   time, so a slow generator counts against the result and never for it.
-//! - Nothing is taken from inside a node. Only `cluster.json`, the two JSON-RPC APIs and `/metrics`
+//! - Nothing is taken from inside a node. Only `cluster.json`, the two JSON-RPC APIs and the ops ports
 //!   are used, so it can measure another release's nodes too.
 //! - What could not be checked fails the run; it never passes by default.
 //!
@@ -17,6 +17,7 @@
 
 mod census;
 mod client;
+mod closing;
 mod devnet;
 pub mod faults;
 mod flood;
@@ -25,6 +26,7 @@ mod play;
 mod run;
 mod samples;
 mod share;
+mod survivors;
 mod usage;
 
 pub use flood::{Counts, Flood};

@@ -50,7 +50,7 @@ pub fn run(
     player.play(workload, zero)?;
     player.wait(zero + workload.duration() + workload.drain, Player::is_answered)?;
     follower.abort();
-    let mut report = Report::new(workload, &player.history, None, Conditions::at(zero));
+    let mut report = Report::new(workload, &player.history, Conditions::at(zero));
     if report.run.open > 0 {
         report.invalid.push(format!("{} transactions were never mined", report.run.open));
     }

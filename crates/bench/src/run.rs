@@ -27,15 +27,17 @@ use tokio::{
 use crate::{
     census,
     check::check,
-    client::{Api, CallError, feeds},
+    client::{Api, feeds},
+    closing,
     devnet::Devnet,
     faults::{self, RandomFaults, Runner},
     flood::{Counts, Flood},
-    history::{Clock, History, Listed, Setting, Time, TxId},
+    history::{Clock, History, Setting, Time},
     peer,
     play::{Banks, Player, Stock, dev_addresses},
     report::{Conditions, Event, Report, Usage},
-    share::{self, Apart, Share},
+    share::{Apart, Share},
+    survivors,
     usage::Meter,
     workload::{Fault, Workload},
 };
@@ -45,8 +47,6 @@ const NETWORK_THREADS: usize = 4;
 const FLOOD_THREADS: usize = 2;
 /// How long a delayed copy of a send gets to arrive, after the last fault is undone.
 const SETTLING_TIME: Duration = Duration::from_secs(2);
-/// How long the feeds get to reach the closing books.
-const CATCH_UP_LIMIT: Duration = Duration::from_secs(30);
 
 pub enum Target {
     /// Start `kestrel devnet` in this folder, with these flags.
@@ -99,12 +99,18 @@ fn run_on(
     interrupted: Arc<AtomicBool>,
 ) -> anyhow::Result<(Report, History)> {
     let mut cluster = Cluster::read(cluster_file)?;
-    let amended = runtime.block_on(Api::new(cluster.clone(), Clock::start())?.proof_ms());
-    cluster.proof_ms = amended.unwrap_or(cluster.proof_ms);
     let mut workload = fit(options, &cluster)?;
+    // Among many wallets this takes minutes, in which the cluster may still be starting.
+    let apart =
+        options.share.map(|(share, _)| share.take(&mut workload, &mut cluster)).transpose()?;
+    if let Some((least, most)) =
+        runtime.block_on(Api::new(cluster.clone(), Clock::start())?.proof_ms())
+    {
+        cluster.proof_ms = (least, most);
+        workload.system.proof = Duration::from_millis(least)..=Duration::from_millis(most);
+    }
     let is_refitted = workload.system != options.workload.system;
-    let apart = options.share.map(|(share, _)| share.take(&mut workload, &mut cluster));
-    let (workload, apart) = (&workload, apart.transpose()?.unwrap_or_default());
+    let (workload, apart) = (&workload, apart.unwrap_or_default());
     // The flood has connections of its own, and banks that are in none of the books.
     let flooding = Api::new(cluster.clone(), Clock::start())?;
     cluster.banks.truncate(cluster.banks.len() - options.flood.banks() as usize);
@@ -128,7 +134,7 @@ fn run_on(
     let mut history = player.history;
     if played.is_ok() {
         anstream::eprintln!("Reading the commits");
-        runtime.block_on(read_commits(&api, &mut history));
+        runtime.block_on(closing::read_commits(&api, &mut history));
     }
     let finished = runtime.block_on(runner.finish());
     let mut conditions = played?;
@@ -139,9 +145,9 @@ fn run_on(
             .push("The cluster's settings differ from the workload's [system].".into());
     }
     anstream::eprintln!("Checking {} transactions", history.txs.len());
-    let report = || Report::new(workload, &history, Some(Vec::new()), conditions);
-    let (violations, report) = rayon::join(|| check(&history), report);
-    Ok((Report { violations, ..report }, history))
+    let report = || Report::new(workload, &history, conditions);
+    let (verdict, report) = rayon::join(|| check(&history), report);
+    Ok((report.with(verdict), history))
 }
 
 /// Banks make thousands of small requests a second. On a pool, most steps of each would wake another
@@ -315,15 +321,21 @@ fn play(
     let (usage, drained) = (meter.end(runtime)?, api.clock.now());
 
     anstream::eprintln!("Reconciling");
-    if options.share.is_some() {
-        let others = tokio::spawn(share::until_all_have_drained(api.clone(), deadline));
-        player.wait(Time::MAX, |_| others.is_finished())?;
-    }
-    close_books(runtime, api, player, sample, options.share.is_some())?;
-    let (faults, invalid) = faults.end(runtime)?;
+    closing::read_books(runtime, api, player, sample, options.share.is_some())?;
+    let (faults, mut invalid) = faults.end(runtime)?;
+    let nodes = tokio::spawn({
+        let (api, faults) = (api.clone(), faults.clone());
+        async move { survivors::problems(&api, &faults).await }
+    });
+    player.idle(|| nodes.is_finished())?;
+    invalid.extend(runtime.block_on(nodes)?);
     let mut conditions = Conditions { drained, usage, faults, invalid, ..Conditions::at(zero) };
     if workload.faults.iter().any(|fault| zero + fault.at > deadline) {
         conditions.invalid.push("a fault is due after the end of the drain".into());
+    }
+    if let Some(read) = &player.history.read_wallets {
+        let left = player.history.wallets.len() - read.len();
+        conditions.caveats.push(format!("The balances of {left} idle wallets were not read."));
     }
     if outlasts_load {
         conditions.caveats.push("The last of the maintenance came after the load.".into());
@@ -360,71 +372,7 @@ async fn play_faults(
     )
 }
 
-/// Reads both ledgers while the clients go on listening, to be sure that nothing moves meanwhile.
-fn close_books(
-    runtime: &Runtime,
-    api: &Api,
-    player: &mut Player,
-    sample: Vec<TxId>,
-    is_shared: bool,
-) -> anyhow::Result<()> {
-    let before = player.answers();
-    let hashes: Vec<_> = sample.iter().map(|&tx| player.history.tx(tx).hash).collect();
-    let (reader, read) = (api.clone(), census::closing(&player.history));
-    let wallets = Vec::from_iter(read.iter().map(|wallet| player.history.wallets[*wallet]));
-    let (token, holders) =
-        (player.history.setting.unknown_token, census::with_unknown_token(&player.history));
-    let holding = Vec::from_iter(holders.iter().map(|it| player.history.wallets[*it as usize]));
-    let task = tokio::spawn(async move {
-        let (books, listed) =
-            tokio::try_join!(reader.books(&wallets), reader.allocations(is_shared))?;
-        let receipts = books.1.receipts(&hashes).await?;
-        let held = books.1.token_balances(token, &holding).await?;
-        Ok::<_, CallError>((books, held, listed, receipts, reader.head().await?.0))
-    });
-    player.wait(Time::MAX, |_| task.is_finished())?;
-    let ((closing, _, reports), held, listed, receipts, head) = match runtime.block_on(task)? {
-        Ok(read) => read,
-        Err(error) => {
-            player.history.note(&describe(error), 1);
-            return Ok(());
-        }
-    };
-
-    let now = api.clock.now();
-    let caught_up = player.wait(now + CATCH_UP_LIMIT, |player| {
-        let History { opening, blocks, .. } = &player.history;
-        player.statements_reach > now && opening.number + blocks.len() as u64 >= head
-    })?;
-    let listed = listed.into_iter().filter_map(|reply| {
-        Some((player.banks.find(&reply.id)?, Listed { state: reply.state, amount: reply.amount }))
-    });
-    player.history.listed = listed.collect();
-    player.history.read_at_rest = caught_up && player.answers() == before;
-    player.history.closing = census::completed(closing, &read, &player.history.opening);
-    player.history.unknown_token_balances = holders.into_iter().zip(held).collect();
-    player.history.reports.extend(reports);
-    player.history.receipts = sample.into_iter().zip(receipts).collect();
-    Ok(())
-}
-
-/// This comes after the last read of the head, so that the commits cover every head that was seen.
-async fn read_commits(api: &Api, history: &mut History) {
-    if let Some(limit) = history.setting.time_limit
-        && let Err(error) = api.read_commit_times(limit, &mut history.expiries).await
-    {
-        history.note(&describe(error), 1);
-    }
-    match api.commits(history.opening.number).await {
-        Ok(commits) => history.commits = commits,
-        Err(error) => {
-            history.read_at_rest = false;
-            history.note(&describe(error), 1);
-        }
-    }
-}
-
 /// An error with its causes, on one line.
-fn describe(error: impl Into<anyhow::Error>) -> String {
+pub(crate) fn describe(error: impl Into<anyhow::Error>) -> String {
     format!("{:#}", error.into())
 }

@@ -3,15 +3,13 @@
 //! Each has wallets and banks of its own, so none needs to know what another sent. They meet only
 //! in the totals that all legs move, which each checks against Harrowgate's commits.
 
-use std::{str::FromStr, time::Duration};
+use std::str::FromStr;
 
-use alloy_primitives::{Address, U64, U160};
+use alloy_primitives::{Address, U160};
 use anyhow::ensure;
 use kestrel_node::cluster::Cluster;
-use serde::Deserialize;
-use serde_json::json;
 
-use crate::{client::Api, history::Time, play::dev_wallets_within, workload::Workload};
+use crate::{play::dev_wallets_within, workload::Workload};
 
 /// Share `number` of `count`, from 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,22 +85,6 @@ impl Share {
         let turn = (number as usize - 1) % cluster.rpc.len().max(1);
         cluster.rpc.rotate_left(turn);
         Ok(Apart { wallets: Some(wallets), other_banks: others.map(|bank| bank.name).collect() })
-    }
-}
-
-/// Waits until no generator has a transaction open, so that the books stand still, or until `deadline`.
-pub async fn until_all_have_drained(api: Api, deadline: Time) {
-    #[derive(Deserialize)]
-    #[serde(rename_all = "camelCase")]
-    struct Pipeline {
-        open_transactions: U64,
-    }
-    while api.clock.now() < deadline {
-        let pipeline = api.rpc.read::<Pipeline>(None, "kestrel_getPipeline", json!([])).await;
-        if pipeline.is_ok_and(|pipeline| pipeline.open_transactions.is_zero()) {
-            return;
-        }
-        tokio::time::sleep(Duration::from_millis(100)).await;
     }
 }
 

@@ -3,7 +3,7 @@
 //! Nodes count from their own start, and faults restart them, so they are read all through a run.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
 };
 
@@ -70,6 +70,7 @@ pub struct Meter {
     /// When each node's process started, as of the last round that found it ready.
     ready_since: Vec<Option<f64>>,
     slowest_restart_s: BTreeMap<String, f64>,
+    restarted: BTreeSet<String>,
     /// When the first round was read, which is just before time 0.
     started: Instant,
     samples: Vec<Sample>,
@@ -87,6 +88,7 @@ impl Meter {
             is_reference: vec![false; cpu.len()],
             ready_since: vec![None; cpu.len()],
             slowest_restart_s: BTreeMap::new(),
+            restarted: BTreeSet::new(),
             terms: BTreeMap::new(),
             cpu,
             own_cpu_before: own_cpu_seconds(),
@@ -142,6 +144,7 @@ impl Meter {
             let since = &mut self.ready_since[index];
             if since.is_some_and(|since| since != started_s) {
                 raise(&mut self.slowest_restart_s, &role, age_s);
+                self.restarted.insert(node.name.clone());
             }
             *since = Some(started_s).filter(|_| is_ready).or(*since);
         }
@@ -211,6 +214,7 @@ impl Meter {
             largest_rss_mib_by_role: self.largest_rss_mib,
             cpu_seconds_by_role,
             slowest_restart_s_by_role: self.slowest_restart_s,
+            restarted: self.restarted,
             samples: self.samples,
         }
     }

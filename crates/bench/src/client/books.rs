@@ -1,14 +1,13 @@
 //! The reads before and after the load: both ledgers' books, and the records to compare with.
 
-use std::collections::BTreeSet;
-use std::{sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
-use alloy_primitives::{Address, B256, U64, U128, U256};
+use alloy_primitives::{Address, U64, U256};
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, future::join_all};
 use kestrel_node::cluster::{Bank, Cluster};
 use kestrel_protocol::mandates::Covers;
-use kestrel_protocol::{BlockHash, Submission, TxHash, apps, gateway, payout};
+use kestrel_protocol::{BlockHash, TxHash};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use tokio_rustls::rustls::{
@@ -23,7 +22,7 @@ use super::{
     CallError, Endpoints, Tokens, balances,
     harrowgate::{AllocationPage, AllocationReply, Head, UpdatePage},
 };
-use crate::history::{AppState, BankBalance, BlockReport, Books, Clock, Commit, Receipt, Setting};
+use crate::history::{BankBalance, BlockReport, Books, Clock, Commit, Receipt, Setting};
 
 const BATCHES_AT_ONCE: usize = 8;
 /// Each takes a connection.
@@ -31,7 +30,7 @@ const BANKS_AT_ONCE: usize = 64;
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 const SURVEY_ROUNDS: usize = 300;
 
-type Read<T> = Result<T, CallError>;
+pub(super) type Read<T> = Result<T, CallError>;
 
 /// Both public APIs of one cluster.
 #[derive(Clone)]
@@ -92,23 +91,6 @@ impl Api {
         ms("shortestProofMs").zip(ms("longestProofMs"))
     }
 
-    /// The account of genesis, and each one that a rotation has named.
-    async fn fee_accounts(&self) -> Read<BTreeSet<Address>> {
-        let (mut accounts, mut cursor) = (BTreeSet::from([self.cluster.operator]), json!("0x0"));
-        // The generator also measures releases that have no record of acts.
-        let present: Address = self.rpc.read(None, "eth_coinbase", json!([])).await?;
-        while present != self.cluster.operator && !cursor.is_null() {
-            let mut page: Value =
-                self.as_operator("harrowgate_listActs", json!({ "cursor": cursor })).await?;
-            let acts = page["acts"].as_array().into_iter().flatten();
-            accounts.extend(
-                acts.filter_map(|act| Address::deserialize(&act["result"]["address"]).ok()),
-            );
-            cursor = page["cursor"].take();
-        }
-        Ok(accounts)
-    }
-
     pub(super) async fn as_operator<T: DeserializeOwned>(
         &self,
         method: &'static str,
@@ -136,65 +118,14 @@ impl Api {
     /// Reads the books from the rpc nodes that have reached Harrowgate's head. Also returns that
     /// view of the cluster, and the head that each node reported.
     pub async fn books(&self, wallets: &[Address]) -> Read<(Books, Self, Vec<BlockReport>)> {
-        let (number, hash) = self.head().await?;
-        let (current, reports) = self.survey(number).await?;
-        let rpc = &current.rpc;
-        let balance = async |of: Address| -> Read<u128> {
-            Ok(rpc.read::<U128>(None, "eth_getBalance", json!([of, "latest"])).await?.to())
-        };
-        let slot = json!([self.cluster.gateway, gateway::RUNNING_HASH_SLOT, "latest"]);
-        let counter = json!([payout::ADDRESS, "0x0", "latest"]);
-        let backing: Value = self.as_operator("harrowgate_getBacking", json!({})).await?;
-        let backing = U128::deserialize(&backing["balance"])
-            .map_err(|error| CallError::Garbled(format!("the backing account: {error}")))?;
-        let mut fees = self.unpaid_fees(number).await?;
-        for account in self.fee_accounts().await? {
-            fees += balance(account).await?;
-        }
-        let books = Books {
-            number,
-            hash,
-            wallets: balances::read(rpc, self.cluster.token.unwrap_or_default(), wallets).await?,
-            gateway: balance(self.cluster.gateway).await?,
-            operator: fees,
-            running_hash: rpc.read::<B256>(None, "eth_getStorageAt", slot).await?,
-            payouts: rpc.read::<U256>(None, "eth_getStorageAt", counter).await?.saturating_to(),
-            apps: current.apps().await?,
-            backing: backing.to(),
-            banks: self.bank_balances().await?,
-        };
-        Ok((books, current, reports))
-    }
-
-    async fn apps(&self) -> Read<[AppState; 5]> {
-        let mut states = [AppState::default(); 5];
-        for (state, address) in states.iter_mut().zip(apps::POOLS.into_iter().chain([apps::NFT])) {
-            let slot = |slot: &'static str| {
-                self.rpc.read::<U256>(None, "eth_getStorageAt", json!([address, slot, "latest"]))
-            };
-            let (results, total_supply, coin_in) =
-                tokio::try_join!(slot("0x0"), slot("0x1"), slot("0x2"))?;
-            *state = AppState { results: results.into(), total_supply, coin_in };
-        }
-        Ok(states)
-    }
-
-    /// The burnt base fees that block `number` had yet to pay to the operator.
-    async fn unpaid_fees(&self, number: u64) -> Read<u128> {
-        #[derive(Deserialize)]
-        struct Commit {
-            submission: Submission,
-        }
-        if number == 0 {
-            return Ok(0);
-        }
-        let fields = json!({ "number": U64::from(number) });
-        let commit: Commit = self.as_operator("harrowgate_getCommit", fields).await?;
-        Ok(commit.submission.manifest.v2().map_or(0, |manifest| manifest.unpaid_fees.into()))
+        let (totals, current, reports) = self.totals().await?;
+        let token = self.cluster.token.unwrap_or_default();
+        let wallets = balances::read(&current.rpc, token, wallets).await?;
+        Ok((Books { wallets, banks: self.bank_balances().await?, ..totals }, current, reports))
     }
 
     /// Asks every rpc node for its head, until one has block `number`.
-    async fn survey(&self, number: u64) -> Read<(Self, Vec<BlockReport>)> {
+    pub(super) async fn survey(&self, number: u64) -> Read<(Self, Vec<BlockReport>)> {
         let latest = [json!(["latest", false])];
         let ask = async |node: usize| {
             let call = ("eth_getBlockByNumber", &latest[..]);
@@ -290,14 +221,14 @@ impl Api {
         futures::stream::iter(lists).buffer_unordered(BATCHES_AT_ONCE).try_concat().await
     }
 
-    /// The commits after block `after`, up to the head. One that is missing is left out.
-    pub async fn commits(&self, after: u64) -> Read<Vec<Commit>> {
+    /// One that is missing is left out.
+    pub async fn commits(&self, numbers: RangeInclusive<u64>) -> Read<Vec<Commit>> {
         let read = async |number: u64| {
             let token = &self.cluster.operator_token;
             let fields = [json!([{"number": U64::from(number), "submission": false}])];
             self.ledger.read_all::<Commit>(Some(token), "harrowgate_getCommit", &fields).await
         };
-        let reads: Vec<_> = (after + 1..=self.head().await?.0).map(&read).collect();
+        let reads: Vec<_> = numbers.map(&read).collect();
         let commits = futures::stream::iter(reads).buffered(BATCHES_AT_ONCE).try_concat().await?;
         Ok(commits.into_iter().flatten().collect())
     }

@@ -17,18 +17,17 @@ use kestrel_protocol::TxHash;
 use serde::Deserialize;
 use serde_json::json;
 use tokio::{
-    sync::{Notify, watch},
+    sync::watch,
     task::JoinSet,
     time::{sleep, timeout},
 };
 
 use super::{
-    Api, CallError, UpdateReply,
-    harrowgate::{Head, UpdatePage},
+    Api, UpdateReply,
+    harrowgate::Head,
     outcomes::{Message, Outcomes, Refusal},
     readiness::{Checks, Readiness},
-    sites,
-    statements::{Round, Wanted},
+    sites, statements,
 };
 use crate::history::{BankId, BlockReport, FirstResult, HeadRead, History, Time};
 
@@ -42,6 +41,7 @@ const LAG_LIMIT: Duration = Duration::from_secs(2);
 const LONGEST_LAG: Duration = Duration::from_secs(8);
 const POLL_GAP: Duration = Duration::from_millis(100);
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
+const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time to a `result` is taken from one wallet in so many, and from at most so many in all.
 const RESULT_SAMPLE: (usize, usize) = (16, 4_096);
 const MAX_MESSAGE_BYTES: u32 = 256 << 20;
@@ -98,7 +98,8 @@ struct Listener {
     reported: watch::Sender<u64>,
     /// Harrowgate's head.
     committed: watch::Sender<u64>,
-    ask_head: Arc<Notify>,
+    /// Changes whenever some node reports a block.
+    ask_head: watch::Sender<()>,
     readiness: Arc<Readiness>,
     /// The wallets whose results it listens for. Only the first listener has any.
     sampled: Vec<Address>,
@@ -123,7 +124,7 @@ pub fn listen(
         news,
         reported: watch::Sender::new(opening.number),
         committed: watch::Sender::new(opening.number),
-        ask_head: Arc::default(),
+        ask_head: watch::Sender::new(()),
         readiness: api.rpc.readiness().into(),
         sampled: Vec::new(),
         has_time_limit: history.setting.time_limit.is_some(),
@@ -140,8 +141,11 @@ pub fn listen(
         let listener = Listener { sampled: std::mem::take(&mut sampled), ..listener.clone() };
         tasks.spawn(listener.outcomes(nodes));
     }
-    tasks.spawn(listener.clone().heads());
-    tasks.spawn(listener.statements(opening.banks.iter().map(|(line, _)| *line).collect()));
+    for replica in 0..api.ledger.count() {
+        tasks.spawn(listener.clone().heads(replica));
+    }
+    let lines = opening.banks.iter().map(|(line, _)| *line).collect();
+    tasks.spawn(statements::follow(api.clone(), lines, listener.news));
     tasks
 }
 
@@ -279,7 +283,7 @@ impl Listener {
     fn finalized(&self, node: &str, outcomes: Box<Outcomes>) {
         let (seen, number, hash) = (self.api.clock.now(), outcomes.number.to(), outcomes.hash);
         // If Harrowgate does not have this block yet, the next read will show it.
-        self.ask_head.notify_one();
+        self.ask_head.send_replace(());
         let (digest, is_filtered) = (Some(outcomes.digest()), outcomes.transaction_count.is_some());
         self.reported.send_if_modified(|highest| {
             let first = number > *highest;
@@ -300,56 +304,22 @@ impl Listener {
         }));
     }
 
-    async fn heads(self) {
+    /// Each replica has a reader of its own, so that a silent one delays no other's answer.
+    async fn heads(self, replica: usize) {
         let (token, params) = (Some(self.api.cluster.operator_token.as_str()), [json!([{}])]);
+        let mut wanted = self.ask_head.subscribe();
         loop {
             let asked = self.api.clock.now();
             let call = ("harrowgate_getHead", &params[..]);
-            let head = self.api.ledger.ask_any(token, call, POLL_TIMEOUT).await;
+            let head = self.api.ledger.ask(replica, token, call, HEAD_TIMEOUT).await;
             if let Ok([Some(Head { number, hash })]) = head.as_deref() {
                 let (answered, number, hash) = (self.api.clock.now(), *number, *hash);
                 self.tell(News::Head(HeadRead { asked, answered, number, hash }));
-                self.committed.send_replace(number);
-                timeout(POLL_GAP, self.ask_head.notified()).await.ok();
+                self.committed.send_modify(|highest| *highest = number.max(*highest));
+            } else {
+                self.tell(News::Trouble("a ledger replica did not give its head".into()));
             }
+            timeout(POLL_GAP, wanted.changed()).await.ok();
         }
-    }
-
-    /// Reads every bank's statement with the operator's token, round after round.
-    async fn statements(self, mut lines: Vec<u64>) {
-        loop {
-            let (began, mut round) = (self.api.clock.now(), Round::new(&mut lines));
-            while let Some(wanted) = round.next_request() {
-                let pages = self.pages(&wanted).await;
-                let seen = self.api.clock.now();
-                for (Wanted { bank, .. }, page) in wanted.into_iter().zip(pages) {
-                    let Some(UpdatePage { updates, last }) = page else { continue };
-                    round.heard(bank, updates.last().map(|update| update.seq), last);
-                    self.tell(News::Updates { bank, seen, updates });
-                }
-            }
-            self.tell(News::StatementsReach(began));
-            sleep(POLL_GAP).await;
-        }
-    }
-
-    /// One request. If it fails, there are no pages.
-    async fn pages(&self, wanted: &[Wanted]) -> Vec<Option<UpdatePage>> {
-        let cluster = &self.api.cluster;
-        let params = Vec::from_iter(wanted.iter().map(|&Wanted { bank, after, limit }| {
-            let bank = &cluster.banks[usize::from(bank)].name;
-            json!([{"bank": bank, "after": U64::from(after), "limit": U64::from(limit)}])
-        }));
-        let call = ("harrowgate_getUpdates", &params[..]);
-        let pages =
-            self.api.ledger.ask_any(Some(&cluster.operator_token), call, POLL_TIMEOUT).await;
-        pages.unwrap_or_else(|error| {
-            let why = match error {
-                CallError::Http(_) => "no answer".into(),
-                _ => error.to_string(),
-            };
-            self.tell(News::Trouble(format!("reading the statements failed: {why}")));
-            Vec::new()
-        })
     }
 }

@@ -17,6 +17,7 @@ mod sites;
 mod statements;
 mod stock;
 mod tokens;
+mod totals;
 
 pub use balancer::Balancer;
 pub use books::{Api, sample};

@@ -11,6 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use kestrel_protocol::Role;
 use nix::{
     errno::Errno,
     sched::{CpuSet, sched_getaffinity, sched_setaffinity},
@@ -24,8 +25,6 @@ use tokio::time::sleep;
 
 use super::{FaultError, process::Process};
 
-/// What every follower names the thread that executes its chain.
-const EXECUTING_THREAD: &str = "chain";
 /// How often a slowed thread's time is read, and the least that it is stopped for.
 const SLICE: Duration = Duration::from_millis(1);
 /// How often a node is looked at for a restart.
@@ -36,18 +35,17 @@ const START_LIMIT: Duration = Duration::from_secs(5);
 /// Makes all that the node's executing thread does take `factor` times as long.
 pub async fn slow_execution(process: &Process, factor: f64) -> Result<Infallible, FaultError> {
     const DOING: &str = "slow the execution of";
+    let name = if process.node.role == Role::Rpc { "driver" } else { "chain" };
     let mut expected_by = None;
     loop {
-        if let Some(thread) =
-            process.pid().await?.and_then(|pid| Thread::named(pid, EXECUTING_THREAD))
-        {
+        if let Some(thread) = process.pid().await?.and_then(|pid| Thread::named(pid, name)) {
             let (_wanted, until_dropped) = mpsc::channel();
             process.blocking(DOING, move || thread.slow(factor, &until_dropped)).await?;
             expected_by = None;
         } else if process.status().await.is_some_and(|status| status.ready)
             && *expected_by.get_or_insert(Instant::now() + START_LIMIT) < Instant::now()
         {
-            let missing = format!("it has no thread named `{EXECUTING_THREAD}`");
+            let missing = format!("it has no thread named `{name}`");
             return Err(process.failed(DOING)(io::Error::other(missing)));
         }
         sleep(RECHECK).await;

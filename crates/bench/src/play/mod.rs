@@ -7,6 +7,7 @@ mod backoff;
 mod banks;
 mod bursts;
 mod calls;
+mod drain;
 mod inquiries;
 mod nonces;
 mod payer;

@@ -15,23 +15,22 @@ use rand::{SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use super::{
     arrivals::{Arrivals, Asset, Intent, Planned},
     banks::Banks,
-    inquiries::{Inquirer, ask_about_all},
     setup::BadAllocations,
     stock::Stock,
     wallets::{Arriving, Counts, LegEnd, Wallets},
 };
 use crate::{
-    client::{Endpoints, feeds::News, sample},
-    history::{BankId, Clock, Fate, History, Payment, Time, TxId},
+    client::{Endpoints, feeds::News},
+    history::{BankId, Clock, History, Payment, Time},
     workload::{Load, Phase, Workload},
 };
 
 const TICK: Duration = Duration::from_millis(1);
+/// A transaction waits 30 s for a missing nonce before it is refused.
+const NONCE_WAIT: Duration = Duration::from_secs(40);
 const POLL_TICKS: u64 = 10;
 /// The most arrivals between two flushes, so that a generator that is behind still sends and listens.
 const MAX_ARRIVALS_PER_TICK: usize = 2000;
-/// How many transactions of each fate are asked about again after the run.
-const SAMPLE_SIZE: usize = 2000;
 
 #[derive(Debug, thiserror::Error)]
 #[error("interrupted")]
@@ -39,14 +38,15 @@ pub struct Interrupted;
 
 pub struct Player {
     pub history: History,
-    /// Every statement has been read up to this time.
-    pub statements_reach: Time,
     pub(super) clock: Clock,
     pub(super) wallets: Wallets,
     pub banks: Banks,
     pub(super) bad: BadAllocations,
     /// The wallets after these are for bursts.
     pub(super) ordinary_wallets: u32,
+    /// How long the drain waits with nothing happening, once its time is over.
+    pub(super) patience: Duration,
+    pub(super) has_given_up: bool,
     news: Receiver<News>,
     /// Later news waits for this.
     arriving: Option<Arriving>,
@@ -56,7 +56,7 @@ pub struct Player {
     /// Ticks between two batches of sends, and of a bank's edits.
     gather: (u64, u64),
     zero: Time,
-    next_progress: Time,
+    pub(super) next_progress: Time,
 }
 
 impl Player {
@@ -87,7 +87,8 @@ impl Player {
                 &history,
                 SmallRng::from_rng(&mut seeds),
             ),
-            statements_reach: Time::MIN,
+            patience: NONCE_WAIT + workload.floor(),
+            has_given_up: false,
             clock,
             bad: BadAllocations::default(),
             ordinary_wallets: workload.population.wallets,
@@ -116,9 +117,9 @@ impl Player {
             && self.banks.unanswered == 0
     }
 
-    /// Changes whenever a transaction is finalized or an edit is answered.
-    pub fn answers(&self) -> (usize, usize) {
-        (self.wallets.counts.finalized, self.banks.unanswered)
+    /// Whether some transaction has no outcome yet.
+    pub fn is_paying(&self) -> bool {
+        self.wallets.counts.open > 0
     }
 
     /// Sends what is waiting, sleeps to the next millisecond, and takes in what has arrived.
@@ -160,6 +161,35 @@ impl Player {
         Ok(true)
     }
 
+    /// Waits until `done`, and leaves the history as it is.
+    pub fn idle(&self, done: impl Fn() -> bool) -> Result<(), Interrupted> {
+        while !done() {
+            if self.interrupted.load(Relaxed) {
+                return Err(Interrupted);
+            }
+            std::thread::sleep(TICK);
+        }
+        Ok(())
+    }
+
+    /// Ticks until `done`, until `progress` has stood still for `patience`, or until `limit`.
+    /// Returns whether it is done.
+    pub fn wait_while_moving<P: PartialEq>(
+        &mut self,
+        (patience, limit): (Duration, Time),
+        progress: impl Fn(&Self) -> P,
+        done: impl Fn(&Self) -> bool,
+    ) -> Result<bool, Interrupted> {
+        while !done(self) {
+            let (before, until) = (progress(self), limit.min(self.clock.now() + patience));
+            let has_moved = self.wait(until, |this| done(this) || progress(this) != before)?;
+            if !has_moved || self.clock.now() >= limit {
+                return Ok(done(self));
+            }
+        }
+        Ok(true)
+    }
+
     fn take_news(&mut self) {
         let history = &mut self.history;
         self.arriving =
@@ -183,7 +213,7 @@ impl Player {
                 News::Updates { bank, seen, updates } => {
                     self.banks.read_statement(history, bank, seen, updates);
                 }
-                News::StatementsReach(time) => self.statements_reach = time,
+                News::StatementsReach(time) => history.statements_reach = Some(time),
                 News::Trouble(text) => history.note(&text, 1),
             }
         }
@@ -294,52 +324,5 @@ impl Player {
         };
         let times = (start + planned.at, now);
         self.wallets.pay(&mut self.history, (planned.sender, payment), times, planned.resend);
-    }
-
-    /// Waits until every transaction has an outcome and every edit has taken effect.
-    pub fn drain(&mut self, deadline: Time) -> Result<(), Interrupted> {
-        self.wait(deadline, Self::is_answered)?;
-        let now = self.clock.now();
-        self.wait(deadline, |this| {
-            this.statements_reach > now && this.banks.allocations.closing() == 0
-        })?;
-        Ok(())
-    }
-
-    /// Asks whether each send in doubt was accepted after all, and if so waits for its outcome.
-    /// Also asks again about a sample of the rest, and returns that sample.
-    pub fn resolve_doubts(&mut self, deadline: Time) -> Result<Vec<TxId>, Interrupted> {
-        let (mut in_doubt, mut by_fate): (Vec<TxId>, [Vec<TxId>; 3]) = Default::default();
-        for (id, fate) in (0..).zip(self.history.fates()) {
-            match fate {
-                Fate::NotAccepted(_) if self.history.tx(id).in_doubt => in_doubt.push(id),
-                Fate::NotAccepted(_) => by_fate[0].push(id),
-                Fate::Finalized { .. } => by_fate[1].push(id),
-                Fate::Refused { .. } => by_fate[2].push(id),
-                Fate::Open => {}
-            }
-        }
-        let chosen: Vec<_> = by_fate.into_iter().flat_map(|ids| sample(ids, SAMPLE_SIZE)).collect();
-        self.history.doubts_resolved =
-            ask_about_all(self, &[&in_doubt[..], &chosen].concat(), deadline)?;
-        self.drain(deadline)?;
-        self.next_progress = Time::MAX;
-        Ok(chosen)
-    }
-}
-
-impl Inquirer for Player {
-    fn now(&self) -> Time {
-        self.clock.now()
-    }
-
-    fn is_draining(&self) -> bool {
-        !self.is_answered()
-    }
-
-    fn ask(&mut self, txs: &[TxId], give_up_at: Time) -> Result<bool, Interrupted> {
-        txs.iter().for_each(|&tx| self.wallets.inquire(tx));
-        self.wallets.flush_polls(&mut self.history, self.clock.now());
-        self.wait(give_up_at, |this| !this.wallets.is_inquiring())
     }
 }

@@ -52,7 +52,8 @@ impl Player {
         ensure!(refused == 0, "Harrowgate refused {refused} edits: {:?}", self.history.notes);
 
         let ready = self.clock.now().max(expired_by);
-        self.read_statements_to(ready)?;
+        let are_read = self.read_statements_to(ready)?;
+        ensure!(are_read, "the banks' statements cannot be read: {:?}", self.history.notes);
 
         let now = self.clock.now() + Duration::from_millis(10);
         if *population.lifetime.start()
@@ -78,19 +79,6 @@ impl Player {
         let (fates, notes) = (self.history.fates(), &self.history.notes);
         ensure!(is_deployed, "the unknown token could not be deployed: {fates:?}, {notes:?}");
         Ok(())
-    }
-
-    /// Takes as long as it needs while lines keep coming, since there are four for each allocation.
-    fn read_statements_to(&mut self, time: Time) -> anyhow::Result<()> {
-        let lines = |this: &Self| this.history.statements.iter().map(Vec::len).sum::<usize>();
-        loop {
-            let (before, deadline) = (lines(self), self.clock.now().max(time) + TIMEOUT);
-            if self.wait(deadline, |this| this.statements_reach > time)? {
-                return Ok(());
-            }
-            let notes = &self.history.notes;
-            ensure!(lines(self) > before, "the banks' statements cannot be read: {notes:?}");
-        }
     }
 
     /// Returns when the last of them is surely bad.

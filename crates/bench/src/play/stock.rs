@@ -99,6 +99,11 @@ impl Stock {
             load.map_or([0.0; 2], |it| [it.balance_reads_per_s, it.receipt_reads_per_s]);
     }
 
+    /// Ends the payments and reads that are under way.
+    pub fn stop(&mut self) {
+        self.tasks.abort_all();
+    }
+
     /// Whether a stock wallet makes this payment. One would never send a leg that is bad from the start.
     pub fn takes(&mut self, payment: Payment) -> bool {
         !matches!(

@@ -1,5 +1,7 @@
 //! The wallets: they sign, send, poll, and learn how each transaction ended.
 
+mod copies;
+
 use std::{
     sync::{Arc, mpsc},
     time::Duration,
@@ -13,16 +15,16 @@ use kestrel_protocol::{Reason, TxHash};
 use rand::rngs::SmallRng;
 
 use super::{
-    Signer, backoff,
+    Signer,
     calls::{StatusReply, read_answer, read_status, unsigned},
     nonces::Nonces,
     polling::Polling,
-    stock::{Stock, StockSend},
+    stock::Stock,
     timers::Timers,
 };
 use crate::{
     client::{
-        CallPolicy, Endpoints, Failure, Heard, Outbox, RpcError,
+        CallPolicy, Endpoints, Heard, Outbox, RpcError,
         outcomes::{Outcomes, Refusal},
     },
     history::{
@@ -275,6 +277,22 @@ impl Wallets {
     pub fn receive(&mut self, history: &mut History, now: Time) {
         let mut sends = Vec::new();
         self.sends.receive(|heard| sends.push(heard));
+        self.hear_of_sends(history, sends, now);
+        self.resends.receive(|heard| {
+            if let Heard::Answer { call: tx, result, .. } = heard
+                && !result.as_ref().is_err_and(|error| error.is_shed())
+            {
+                let answer = read_answer(history, tx, result);
+                history.resends.push(Resend { tx, answer });
+            }
+        });
+        self.receive_statuses(history);
+        while let Some(tasks) = self.timers.due(now) {
+            tasks.into_iter().for_each(|task| self.run(history, task, now));
+        }
+    }
+
+    fn hear_of_sends(&mut self, history: &mut History, mut sends: Vec<Heard<B256>>, now: Time) {
         sends.retain(|heard| {
             self.count_copy(history, heard);
             !self.pauses_after(history, heard)
@@ -291,86 +309,6 @@ impl Wallets {
                 }
             }
         }
-        self.resends.receive(|heard| {
-            if let Heard::Answer { call: tx, result, .. } = heard
-                && !result.as_ref().is_err_and(|error| error.is_shed())
-            {
-                let answer = read_answer(history, tx, result);
-                history.resends.push(Resend { tx, answer });
-            }
-        });
-        self.receive_statuses(history);
-        while let Some(tasks) = self.timers.due(now) {
-            tasks.into_iter().for_each(|task| self.run(history, task, now));
-        }
-    }
-
-    fn count_copy(&mut self, history: &mut History, heard: &Heard<B256>) {
-        let (Heard::Answer { call, .. } | Heard::Nothing { call, doubt: false }) = *heard else {
-            return;
-        };
-        let unanswered = &mut self.tracked[call as usize].unanswered;
-        *unanswered = unanswered.saturating_sub(1);
-        if matches!(heard, Heard::Answer { result: Err(error), .. } if error.is_shed()) {
-            let times_shed = &mut history.txs[call as usize].times_shed;
-            *times_shed = times_shed.saturating_add(1);
-        }
-    }
-
-    /// Whether this copy was turned away unjudged, and its wallet will send the same bytes again. Even one that
-    /// gives up shed sends must do so while another copy may have been accepted, since that has its nonce.
-    fn pauses_after(&mut self, history: &mut History, heard: &Heard<B256>) -> bool {
-        let Heard::Answer { call: id, at, result: Err(error), .. } = heard else { return false };
-        let (tx, tracked) = (history.tx(*id), &mut self.tracked[*id as usize]);
-        let is_unjudged = error.is_shed() || error.code == RpcError::BUSY;
-        if !(tracked.resends_shed && error.is_shed() || tracked.unanswered > 0 && is_unjudged) {
-            return false;
-        }
-        // Several copies of one send may be shed, and one may be after another was accepted.
-        if tx.answer.is_none() && !std::mem::replace(&mut tracked.is_pausing, true) {
-            let task = Task::SendShed { tx: *id, shed: *at };
-            self.timers.set(*at + backoff::pause(self.clients, tx.sender, tx.times_shed), task);
-        }
-        true
-    }
-
-    /// The generator settles each send that got no definite answer, unless its wallet repeats it.
-    fn receive_stock(&mut self, history: &mut History, now: Time) -> Vec<Heard<B256>> {
-        let mut sends = Vec::new();
-        let Some(stock) = &mut self.stock else { return sends };
-        stock.read(history, now);
-        for StockSend { tx: call, node, at, answer, is_repeated } in stock.receive(history) {
-            // Each copy of a stock wallet's is counted as it ends.
-            let is_shed_again =
-                is_repeated && matches!(&answer, Err(Failure::Rpc(it)) if it.is_shed());
-            let unanswered = &mut self.tracked[call as usize].unanswered;
-            *unanswered = unanswered.saturating_add((!is_shed_again).into());
-            let result = match answer {
-                Ok(hash) => Ok(hash),
-                Err(_) if is_shed_again => {
-                    let Tx { copies, times_shed, .. } = &mut history.txs[call as usize];
-                    (*copies, *times_shed) =
-                        (copies.saturating_add(1), times_shed.saturating_add(1));
-                    history.resent_after_shed.insert(call, at);
-                    continue;
-                }
-                Err(Failure::Rpc(error)) if !is_repeated && self.sends.is_definite(&error) => {
-                    Err(error)
-                }
-                Err(failure) => {
-                    if is_repeated {
-                        let copies = &mut history.txs[call as usize].copies;
-                        *copies = copies.saturating_add(1);
-                    } else {
-                        self.sends.push(call, Some(node));
-                    }
-                    sends.push(Heard::Nothing { call, doubt: !matches!(failure, Failure::Unsent) });
-                    continue;
-                }
-            };
-            sends.push(Heard::Answer { call, node, asked: at, at, result });
-        }
-        sends
     }
 
     fn receive_statuses(&mut self, history: &mut History) {

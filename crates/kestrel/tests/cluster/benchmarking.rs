@@ -212,6 +212,51 @@ async fn generators_that_share_a_workload_each_reconcile_their_part() {
 }
 
 #[tokio::test]
+async fn a_generator_reconciles_while_another_is_still_paying() {
+    let devnet = Devnet::start(&[]).await;
+    let start_s = UNIX_EPOCH.elapsed().unwrap().as_secs() + 30;
+    let play = async |share: u8, duration_s: u32| {
+        let workload = format!(
+            "population = {{ wallets = 5, banks = 3, allocations = 50, allocation_units = 100_000 }}
+            load = {{ tx_per_s = 100, edits_per_s = 0, leg_share = 0.5, bad_leg_share = 0 }}
+            phase = [{{ duration_s = {duration_s} }}]"
+        );
+        std::fs::write(devnet.home().join(format!("{share}.toml")), workload).unwrap();
+        let args =
+            format!("bench {share}.toml --cluster .kestrel --share {share}/2 --start-at {start_s}");
+        kestrel(devnet.home(), &Vec::from_iter(args.split(' '))).await
+    };
+    tokio::select! {
+        first = play(1, 3) => drop(first.succeeded()),
+        second = play(2, 600) => panic!("the second ended: {}", second.stderr),
+    }
+}
+
+#[tokio::test]
+async fn a_run_fails_if_a_node_that_it_could_do_without_is_dead() {
+    let mut devnet = Devnet::start(&[]).await;
+    devnet.kill("verifier-2").await;
+    std::fs::write(devnet.home().join("w.toml"), format!("clients = 'patient'\n{SMALL}")).unwrap();
+    let args = ["bench", "w.toml", "--cluster", ".kestrel", "--json", "report.json"];
+    assert_eq!(kestrel(devnet.home(), &args).await.code, Some(1));
+    let report = report_in(devnet.home());
+    assert_eq!(report["violations"], json!([]));
+    let [why] = &report["invalid"].as_array().unwrap()[..] else { panic!("{}", report["invalid"]) };
+    assert!(why.as_str().unwrap().starts_with("verifier-2 does not answer"), "{why}");
+}
+
+#[tokio::test]
+async fn an_rpc_nodes_execution_can_be_slowed() {
+    // The fault fails once it has looked for the thread for 5 s.
+    let workload = "system = { block_interval_s = 0.5, proof_s = [0.5, 0.5], confirmers = 1 }
+        population = { wallets = 100, banks = 2, allocations = 0 }
+        phase = [{ duration_s = 8, tx_per_s = 20, edits_per_s = 0, leg_share = 0 }]
+        fault = [{ action = 'slow_execution', role = 'rpc', pick = 'all', for_s = 7 }]";
+    let report = report_of(workload, "--ledgers 1 --logs 1").await;
+    assert_eq!(report["faults"][0]["action"], "slow_execution");
+}
+
+#[tokio::test]
 async fn a_running_cluster_reconciles_run_after_run_and_fails_when_it_stalls() {
     let mut devnet = Devnet::start(&[]).await;
     let home = devnet.home().to_owned();

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use kestrel_protocol::Amount;
 
-use super::{Promise::P8, findings::Findings, heads::first_read_after};
+use super::{Promise::P8, findings::Findings, heads::require_committed};
 use crate::{
     history::{
-        AllocationState as State, EditAnswer, Fate, History, Listed, Payment, Time, UNIT,
+        AllocationState as State, EditAnswer, Fate, Heads, History, Listed, Payment, Time, UNIT,
         UpdateKind,
     },
     workload::EditKind,
@@ -49,8 +49,8 @@ impl Stated {
 
 pub fn add_up(history: &History, fates: &[Fate], found: &mut Findings) {
     for edit in &history.edits {
-        let rule = "every edit is answered by the end of the drain";
-        found.require(edit.answer.is_some(), P8, rule, || format!("{edit:?}"));
+        let rule = (P8, "every edit is answered");
+        found.require_in_the_end(history, edit.answer.is_some(), rule, || format!("{edit:?}"));
     }
     let mut listed = vec![None; history.allocations.len()];
     for &(allocation, listing) in &history.listed {
@@ -171,15 +171,15 @@ pub fn pay_nothing_once_closed(history: &History, fates: &[Fate], found: &mut Fi
             *closed = at.min(*closed);
         }
     }
+    let heads = Heads::of(history);
     for (tx, fate) in history.txs.iter().zip(fates) {
         if let (Payment::Leg { allocation, .. }, Fate::Finalized { block, .. }) = (tx.payment, fate)
-            && let Some(head) = first_read_after(history, closed[allocation as usize])
+            && closed[allocation as usize] < Time::MAX
         {
             let number = history.blocks[*block as usize].number;
-            let rule = "no leg settles after its allocation was reported closed";
-            found.require(number <= head.number, P8, rule, || {
-                format!("{} in block {number}; closed by block {}", tx.hash, head.number)
-            });
+            let rule = (P8, "no leg settles after its allocation was reported closed");
+            let which = || format!("{} in block {number}", tx.hash);
+            require_committed(&heads, (number, closed[allocation as usize]), rule, which, found);
         }
     }
 }

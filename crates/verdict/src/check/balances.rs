@@ -7,7 +7,8 @@ use kestrel_protocol::{Amount, genesis::TOTAL_SUPPLY};
 
 use super::{Promise::P8, findings::Findings};
 use crate::history::{
-    AppCall, Fate, History, Inclusion, PAYEES, Payment, TxId, UNKNOWN_TOKEN_GRANT, WalletBalance,
+    AppCall, BankId, Fate, History, Inclusion, PAYEES, Payment, TxId, UNKNOWN_TOKEN_GRANT,
+    WalletBalance,
 };
 
 const TRANSFER_GAS: u32 = 21_000;
@@ -25,19 +26,17 @@ fn same(found: &mut Findings, rule: &'static str, held: Amount, expected: Amount
 /// What Kestrel's accounts must hold, as the run's transactions are applied in order.
 pub struct Balances {
     pub wallets: Vec<WalletBalance>,
-    gateway: Amount,
     operator: Amount,
 }
 
 impl Balances {
     pub fn opening(history: &History) -> Self {
         let opening = &history.opening;
-        let gateway = opening.gateway.wrapping_add(history.withdrawn_by_others());
-        Self { wallets: opening.wallets.clone(), gateway, operator: opening.operator }
+        Self { wallets: opening.wallets.clone(), operator: opening.operator }
     }
 
     pub fn apply(&mut self, history: &History, id: TxId, inclusion: &Inclusion) {
-        let (Self { wallets, gateway, operator }, tx) = (self, history.tx(id));
+        let (Self { wallets, operator }, tx) = (self, history.tx(id));
         let from = &mut wallets[tx.sender as usize];
         let fee = Amount::from(inclusion.gas_used) * history.setting.price(tx);
         transfer(&mut from.native, operator, fee);
@@ -52,7 +51,7 @@ impl Balances {
                 transfer(&mut moving, &mut wallets[to as usize].token, amount);
             }
             Payment::Leg { bad, .. } => {
-                transfer(&mut from.native, gateway, Payment::leg_amount(bad));
+                transfer(&mut from.native, &mut moving, Payment::leg_amount(bad));
             }
             Payment::Call(AppCall::Swap { .. }) => transfer(&mut from.native, &mut moving, amount),
             Payment::Call(AppCall::Payout { first }) => {
@@ -70,7 +69,7 @@ impl Balances {
 }
 
 pub fn of_wallets(history: &History, _: &[Fate], found: &mut Findings) {
-    let (opening, closing) = (&history.opening, &history.closing);
+    let closing = &history.closing;
     let mut balances = Balances::opening(history);
     for (id, inclusion) in history.blocks.iter().flat_map(|block| block.ours()) {
         let tx = history.tx(id);
@@ -89,14 +88,14 @@ pub fn of_wallets(history: &History, _: &[Fate], found: &mut Findings) {
         balances.apply(history, id, inclusion);
     }
 
-    let Balances { wallets, gateway, operator } = balances;
-    for (index, expected) in wallets.iter().enumerate() {
-        let held = closing.wallets.get(index);
+    let Balances { wallets, operator } = balances;
+    let all = 0..if history.read_wallets.is_some() { 0 } else { wallets.len() };
+    for index in all.chain(history.read_wallets.iter().flatten().copied()) {
+        let (held, expected) = (closing.wallets.get(index), &wallets[index]);
         found.require(held == Some(expected), P8, "each wallet's balances reconcile", || {
             format!("wallet {index} has {held:?}, not {expected:?}")
         });
     }
-    same(found, "the gateway's balance reconciles", closing.gateway, gateway);
     // Other senders' gas prices are not known.
     if history
         .blocks
@@ -105,6 +104,17 @@ pub fn of_wallets(history: &History, _: &[Fate], found: &mut Findings) {
     {
         same(found, "the operator receives every fee", closing.operator, operator);
     }
+}
+
+/// Each leg moves its amount into the gateway on Kestrel, and out of the backing account on Harrowgate.
+pub fn of_the_backing(history: &History, fates: &[Fate], found: &mut Findings) {
+    let (opening, closing) = (&history.opening, &history.closing);
+    let own = settled_legs(history, fates).map(|(_, amount)| amount);
+    let moved = own.fold(history.withdrawn_by_others(), Amount::wrapping_add);
+    let (gateway, backing) =
+        (opening.gateway.wrapping_add(moved), opening.backing.wrapping_sub(moved));
+    same(found, "the gateway's balance reconciles", closing.gateway, gateway);
+    same(found, "the backing account reconciles", closing.backing, backing);
     for books in [opening, closing] {
         let circulating = TOTAL_SUPPLY.wrapping_sub(books.gateway);
         same(found, "the backing account equals the cash on Kestrel", books.backing, circulating);
@@ -129,25 +139,34 @@ pub fn of_the_unknown_token(history: &History, fates: &[Fate], found: &mut Findi
     }
 }
 
+/// The recipient and the amount of each of this run's.
+fn settled_legs(history: &History, fates: &[Fate]) -> impl Iterator<Item = (BankId, Amount)> {
+    history.txs.iter().zip(fates).filter_map(|(tx, fate)| match (tx.payment, fate) {
+        (Payment::Leg { allocation, bad, .. }, Fate::Finalized { .. }) => {
+            Some((history.allocations[allocation as usize].recipient, Payment::leg_amount(bad)))
+        }
+        _ => None,
+    })
+}
+
 /// A bank's total changes only when a leg pays it: the backing account repays the owner.
 pub fn of_banks(history: &History, fates: &[Fate], found: &mut Findings) {
-    let (opening, closing) = (&history.opening, &history.closing);
-    let mut totals: Vec<_> = opening.banks.iter().map(|(_, balance)| balance.total()).collect();
-    let mut backing = opening.backing.wrapping_sub(history.withdrawn_by_others());
-    for (tx, fate) in history.txs.iter().zip(fates) {
-        if let (Payment::Leg { allocation, bad, .. }, Fate::Finalized { .. }) = (tx.payment, fate) {
-            let recipient = usize::from(history.allocations[allocation as usize].recipient);
-            transfer(&mut backing, &mut totals[recipient], Payment::leg_amount(bad));
-        }
+    let mut totals = Vec::from_iter(history.opening.banks.iter().map(|(_, it)| it.total()));
+    for (recipient, amount) in settled_legs(history, fates) {
+        transfer(&mut 0, &mut totals[usize::from(recipient)], amount);
     }
-    same(found, "the backing account reconciles", closing.backing, backing);
-
     for (bank, name) in history.setting.banks.iter().enumerate() {
-        let ((read_from, held), total) = (closing.banks[bank], totals[bank]);
+        let ((_, held), total) = (history.closing.banks[bank], totals[bank]);
         found.require(held.total() == total, P8, "each bank's cash reconciles", || {
             format!("{name} has {}, not {total}", held.total())
         });
+    }
+}
 
+pub fn of_statements(history: &History, _: &[Fate], found: &mut Findings) {
+    let (opening, closing) = (&history.opening, &history.closing);
+    for (bank, name) in history.setting.banks.iter().enumerate() {
+        let (read_from, held) = closing.banks[bank];
         // Allocations go on expiring, so the closing balance may match any line from its own on.
         let mut line = opening.banks[bank];
         let mut matched = line.0 >= read_from && line.1 == held;

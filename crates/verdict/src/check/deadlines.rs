@@ -1,48 +1,88 @@
-//! An edit that waits for holds ends by the `closesBy` that its bank was given.
+//! An edit that waits for holds ends by the `closesBy` that its bank was given. Harrowgate dates the end at
+//! that time at the latest, even across an outage.
 
-use std::collections::HashMap;
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::Range,
+};
 
-use super::findings::{Findings, Promise};
+use super::findings::{Findings, Promise::P8};
 use crate::history::{AllocationId, AllocationState, EditAnswer, Fate, History, LedgerMs, Time};
 
-/// A time for which an allocation was closing.
-struct Wait {
-    /// The generator had heard of its end by then, so no later edit belongs to it.
-    seen_to_end: Time,
-    ended: LedgerMs,
-}
+const RULE: &str = "an edit that waits ends by its closesBy";
+/// Covers how far Harrowgate's clock may lag the generator's, and the steps in which it moves.
+const SLACK_MS: u64 = 2_000;
 
-/// The promise holds while Harrowgate runs. So a wait is too long if Harrowgate wrote any line of a
-/// statement after the deadline, and before it ended that wait.
 pub(super) fn are_kept(history: &History, _: &[Fate], found: &mut Findings) {
-    let mut times = Vec::from_iter(history.statements.iter().flatten().map(|update| update.time));
-    times.sort_unstable();
-    let waits = waits(history);
+    let mut delayed = BTreeMap::<AllocationId, Vec<_>>::new();
     for edit in &history.edits {
-        let Some((_, EditAnswer::Delayed(closes_by))) = edit.answer else { continue };
-        let mut own = waits.get(&edit.allocation).into_iter().flatten();
-        let Some(wait) = own.find(|wait| wait.seen_to_end >= edit.scheduled) else { continue };
-        let ran_at = times.get(times.partition_point(|time| *time <= closes_by));
-        let is_in_time = ran_at.is_none_or(|ran_at| wait.ended <= *ran_at);
-        found.require(is_in_time, Promise::P8, "an edit that waits ends by its closesBy", || {
-            let (kind, id) = (edit.kind, history.allocations[edit.allocation as usize].id);
-            format!("{kind:?} of {} was due at {closes_by}", id.unwrap_or_default())
-        });
-    }
-}
-
-/// Each allocation's, in order.
-fn waits(history: &History) -> HashMap<AllocationId, Vec<Wait>> {
-    const OPEN: Wait = Wait { seen_to_end: Time::MAX, ended: LedgerMs::MAX };
-    let mut waits = HashMap::<_, Vec<Wait>>::new();
-    for update in history.statements.iter().flatten() {
-        let Some((allocation, state)) = update.owned else { continue };
-        let last = waits.get_mut(&allocation).and_then(|waits| waits.last_mut());
-        match (last.filter(|wait| wait.ended == OPEN.ended), state == AllocationState::Closing) {
-            (Some(open), false) => *open = Wait { seen_to_end: update.seen, ended: update.time },
-            (None, true) => waits.entry(allocation).or_default().push(OPEN),
-            _ => {}
+        if let Some((answered, EditAnswer::Delayed(closes_by))) = edit.answer {
+            delayed.entry(edit.allocation).or_default().push((answered, closes_by, edit));
         }
     }
-    waits
+    let ends = ends_of_waits(history);
+    let all_read_to = history.statements_reach.map_or(0, |at| at.ms().saturating_sub(SLACK_MS));
+    for (allocation, mut edits) in delayed {
+        let terms = &history.allocations[allocation as usize];
+        let last_line = history.statements[usize::from(terms.owner)].last();
+        let read_to = all_read_to.max(last_line.map_or(0, |line| line.time));
+        edits.sort_by_key(|(answered, ..)| *answered);
+        let mut waits = Waits::default();
+        for (answered, closes_by, edit) in edits {
+            let place = waits.least_place(edit.scheduled..answered, closes_by);
+            let ended = ends.get(&allocation).and_then(|ends| ends.get(place));
+            if ended.is_none() && read_to <= closes_by {
+                found.skip(
+                    P8,
+                    RULE,
+                    "the statement was read neither to the edit's end nor to its deadline",
+                );
+                continue;
+            }
+            found.require(ended.is_some_and(|at| *at <= closes_by), P8, RULE, || {
+                let end = ended
+                    .map_or(format!("had not ended at {read_to}"), |at| format!("ended at {at}"));
+                format!(
+                    "{:?} of {} was due at {closes_by}, and {end}",
+                    edit.kind,
+                    terms.id.unwrap_or_default()
+                )
+            });
+        }
+    }
+}
+
+/// The waits of one allocation that its bank has been told of. An answer does not name its wait, but each wait
+/// has a deadline of its own. So matching them to the statement compares no two clocks.
+#[derive(Default)]
+struct Waits {
+    /// When each was first told of, in order.
+    told: Vec<Time>,
+    told_by_deadline: HashMap<LedgerMs, Time>,
+}
+
+impl Waits {
+    /// Takes the edits in the order of their answers. An edit's wait comes after every other that had been
+    /// told of before the edit was sent.
+    fn least_place(&mut self, call: Range<Time>, closes_by: LedgerMs) -> usize {
+        let own = *self.told_by_deadline.entry(closes_by).or_insert_with(|| {
+            self.told.push(call.end);
+            call.end
+        });
+        self.told.partition_point(|told| *told < call.start) - usize::from(own < call.start)
+    }
+}
+
+/// Each time that an allocation ceased to be closing, in order.
+fn ends_of_waits(history: &History) -> HashMap<AllocationId, Vec<LedgerMs>> {
+    let (mut ends, mut closing) =
+        (HashMap::<_, Vec<_>>::new(), vec![false; history.allocations.len()]);
+    for update in history.statements.iter().flatten() {
+        let Some((allocation, state)) = update.owned else { continue };
+        let is_closing = state == AllocationState::Closing;
+        if std::mem::replace(&mut closing[allocation as usize], is_closing) && !is_closing {
+            ends.entry(allocation).or_default().push(update.time);
+        }
+    }
+    ends
 }

@@ -5,10 +5,10 @@ use std::collections::HashMap;
 use kestrel_protocol::BlockHash;
 
 use super::{
-    Promise::{P2, P3},
+    Promise::{self, P2, P3},
     findings::Findings,
 };
-use crate::history::{Fate, HeadRead, History, Time};
+use crate::history::{Fate, Heads, History, Time};
 
 /// Harrowgate's hash for each block since the opening books.
 fn chain(history: &History) -> HashMap<u64, BlockHash> {
@@ -16,10 +16,20 @@ fn chain(history: &History) -> HashMap<u64, BlockHash> {
     commits.chain([(history.opening.number, history.opening.hash)]).collect()
 }
 
-/// The first read of the head that began after `time`. Reads are linearizable, so it shows
-/// everything that was committed by then.
-pub(super) fn first_read_after(history: &History, time: Time) -> Option<&HeadRead> {
-    history.heads.get(history.heads.partition_point(|read| read.asked <= time))
+/// Requires that `block` was committed by `time`.
+pub(super) fn require_committed(
+    heads: &Heads,
+    (block, time): (u64, Time),
+    (promise, rule): (Promise, &'static str),
+    which: impl FnOnce() -> String,
+    found: &mut Findings,
+) {
+    let head = heads.most_at(time);
+    if block <= head && heads.is_unwatched(time) {
+        found.skip(promise, rule, "Harrowgate's head could not be read while the chain went on");
+    } else {
+        found.require(block <= head, promise, rule, || format!("{}; the head was {head}", which()));
+    }
 }
 
 pub fn advance_by_one(history: &History, _: &[Fate], found: &mut Findings) {
@@ -32,13 +42,12 @@ pub fn advance_by_one(history: &History, _: &[Fate], found: &mut Findings) {
         parent = (commit.number, commit.hash);
     }
 
-    let chain = chain(history);
-    let mut highest = history.opening.number;
+    let (chain, heads) = (chain(history), Heads::of(history));
     for read in &history.heads {
+        let highest = heads.least_at(read.asked);
         found.require(read.number >= highest, P2, "the head never goes back", || {
             format!("{} after {highest}", read.number)
         });
-        highest = highest.max(read.number);
         let on_chain = chain.get(&read.number) == Some(&read.hash);
         found.require(on_chain, P2, "every head stays in the commit history", || {
             format!("block {}, {}", read.number, read.hash)
@@ -47,16 +56,15 @@ pub fn advance_by_one(history: &History, _: &[Fate], found: &mut Findings) {
 }
 
 pub fn come_before_finality(history: &History, _: &[Fate], found: &mut Findings) {
-    let chain = chain(history);
+    let (chain, heads) = (chain(history), Heads::of(history));
     let mut outcomes = HashMap::new();
     for report in history.reports.iter().filter(|report| report.number >= history.opening.number) {
         let which = || format!("block {}, {}, from {}", report.number, report.hash, report.node);
         let committed = chain.get(&report.number) == Some(&report.hash);
         found.require(committed, P3, "a finalized block is the one that Harrowgate holds", which);
 
-        let next_read = first_read_after(history, report.seen);
-        let in_time = next_read.is_none_or(|read| read.number >= report.number);
-        found.require(in_time, P3, "a block is finalized only after its commit", which);
+        let rule = (P3, "a block is finalized only after its commit");
+        require_committed(&heads, (report.number, report.seen), rule, which, found);
 
         if let Some(digest) = report.outcomes {
             let listed = (report.number, report.is_filtered);

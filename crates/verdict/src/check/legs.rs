@@ -40,14 +40,13 @@ pub fn settle_with_their_block(history: &History, _: &[Fate], found: &mut Findin
 }
 
 pub fn fold_to_the_running_hash(history: &History, _: &[Fate], found: &mut Findings) {
-    let legs = history.commits.iter().flat_map(|commit| &commit.legs);
-    let folded = Leg::fold_all(history.opening.running_hash, legs);
+    let folded = Leg::fold_all(history.opening.running_hash, history.legs_in_the_books());
     let held = history.closing.running_hash;
     let rule = "the settled legs fold to the gateway's running hash";
     found.require(folded == held, P5, rule, || format!("{folded}, but the gateway has {held}"));
 
-    let legs = history.commits.iter().flat_map(|commit| &commit.legs);
-    let paid_out = legs.filter(|leg| leg.sender == payout::ADDRESS).count() as u64;
+    let paid_out =
+        history.legs_in_the_books().filter(|leg| leg.sender == payout::ADDRESS).count() as u64;
     let (counted, expected) = (history.closing.payouts, history.opening.payouts + paid_out);
     let rule = "the payout contract counts exactly its settled legs";
     found.require(counted == expected, P5, rule, || format!("{counted}, not {expected}"));

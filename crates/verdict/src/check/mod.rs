@@ -5,6 +5,8 @@ mod apps;
 mod balances;
 mod bursts;
 mod deadlines;
+#[cfg(test)]
+mod evidence_tests;
 mod findings;
 mod heads;
 mod legs;
@@ -15,4 +17,4 @@ mod stock;
 pub(crate) mod tests;
 mod time_limit;
 
-pub use findings::{Promise, Violation, check};
+pub use findings::{Coverage, Promise, Verdict, Violation, check};

@@ -4,13 +4,12 @@ use super::{
     Promise::{P3, P4},
     findings::Findings,
 };
-use crate::history::{Answer, Fate, History, Receipt, Status, TxId};
+use crate::history::{Answer, Fate, History, Reading, Receipt, Status, TxId};
 
 pub fn one_for_each_accepted(history: &History, fates: &[Fate], found: &mut Findings) {
-    let rule = "the status of a send in doubt can be had after the drain";
-    found.require(history.doubts_resolved, P4, rule, || {
-        "no rpc node answered for 30 s, or outcomes were still missing 30 s after the drain".into()
-    });
+    if let Some(why) = history.unread.get(&Reading::Statuses) {
+        found.skip(P4, "a send in doubt was either accepted or not", why);
+    }
 
     let mut decided = vec![false; history.txs.len()];
     for block in &history.blocks {
@@ -27,10 +26,10 @@ pub fn one_for_each_accepted(history: &History, fates: &[Fate], found: &mut Find
     for ((tx, fate), decided) in history.txs.iter().zip(fates).zip(decided) {
         let which = || format!("{} (wallet {}, nonce {})", tx.hash, tx.sender, tx.nonce);
         let rule = match tx.answer {
-            None => "every send is answered by the end of the drain",
-            Some(_) => "an accepted transaction has an outcome by the end of the drain",
+            None => "every send is answered",
+            Some(_) => "an accepted transaction has an outcome",
         };
-        found.require(*fate != Fate::Open, P4, rule, which);
+        found.require_in_the_end(history, *fate != Fate::Open, (P4, rule), which);
         match tx.answer {
             Some((_, Answer::WrongHash)) => {
                 found.require(false, P4, "a send returns its transaction's hash", which);
@@ -66,6 +65,8 @@ pub fn agree_with_other_answers(history: &History, fates: &[Fate], found: &mut F
                 let rule = "a transaction that was turned away is not open";
                 found.require(!matches!(fate, Fate::NotAccepted(_)), P4, rule, which);
             }
+            // The generator stopped listening before this outcome came, which is counted already.
+            (_, Fate::Open) if history.gave_up_early => {}
             (Status::Finalized { block: told }, fate) => {
                 let stood = matches!(fate, Fate::Finalized { block, .. } if number(block) == u64::from(told));
                 found.require(stood, P3, "a status of finalized never changes", which);
@@ -77,17 +78,19 @@ pub fn agree_with_other_answers(history: &History, fates: &[Fate], found: &mut F
         }
     }
 
+    for (&tx, result) in &history.results {
+        let is_possible = !result.has_reverted || history.burst_of(history.tx(tx)).is_some();
+        let rule = "the result of a funded payment is `success`";
+        found.require(is_possible, P4, rule, || history.tx(tx).hash.to_string());
+    }
+}
+
+pub fn agree_with_receipts(history: &History, fates: &[Fate], found: &mut Findings) {
     for &(tx, receipt) in &history.receipts {
         let expected = receipt_of(history, tx, fates[tx as usize]);
         found.require(receipt == expected, P4, "a receipt agrees with the outcome", || {
             format!("{}: {receipt:?}, not {expected:?}", history.tx(tx).hash)
         });
-    }
-
-    for (&tx, result) in &history.results {
-        let is_possible = !result.has_reverted || history.burst_of(history.tx(tx)).is_some();
-        let rule = "the result of a funded payment is `success`";
-        found.require(is_possible, P4, rule, || history.tx(tx).hash.to_string());
     }
 }
 

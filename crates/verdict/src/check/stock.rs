@@ -11,7 +11,7 @@ use super::{
     findings::Findings,
     outcomes::receipt_of,
 };
-use crate::history::{Fate, Filled, Found, History, Payment, Read, Time, TxId, WalletId};
+use crate::history::{Fate, Filled, Found, Heads, History, Payment, Read, Time, TxId, WalletId};
 
 /// When the generator heard of a transaction's outcome.
 fn ended_at(history: &History, fate: Fate) -> Option<Time> {
@@ -24,13 +24,13 @@ fn ended_at(history: &History, fate: Fate) -> Option<Time> {
 }
 
 /// The most blocks of the run that Harrowgate can have committed by then.
-fn most_blocks(history: &History, at: Time) -> usize {
-    let later = history.heads.get(history.heads.partition_point(|head| head.asked < at));
-    let committed = later.map(|head| head.number.saturating_sub(history.opening.number) as usize);
-    committed.unwrap_or(usize::MAX).min(history.blocks.len())
+fn most_blocks(history: &History, heads: &Heads, at: Time) -> usize {
+    let committed = heads.most_at(at).saturating_sub(history.opening.number);
+    committed.min(history.blocks.len() as u64) as usize
 }
 
 pub fn receipts_are_true(history: &History, fates: &[Fate], found: &mut Findings) {
+    let heads = Heads::of(history);
     let mut check = |tx: TxId, (asked, answered): (Option<Time>, Time), receipt| {
         let (fate, which) = (fates[tx as usize], || history.tx(tx).hash.to_string());
         let Some(receipt) = receipt else {
@@ -39,7 +39,7 @@ pub fn receipts_are_true(history: &History, fates: &[Fate], found: &mut Findings
         };
         let agrees = Some(receipt) == receipt_of(history, tx, fate);
         found.require(agrees, P4, "a receipt agrees with the outcome", which);
-        let head = history.opening.number + most_blocks(history, answered) as u64;
+        let head = history.opening.number + most_blocks(history, &heads, answered) as u64;
         let rule = "a receipt is given only after Harrowgate has committed its block";
         found.require(receipt.block_number <= head, P3, rule, which);
     };
@@ -52,19 +52,22 @@ pub fn receipts_are_true(history: &History, fates: &[Fate], found: &mut Findings
             check(tx, ((!is_stale).then_some(*asked), *answered), receipt);
         }
     }
-    let rule = "a stock wallet has its receipt by the end of the drain";
+    let rule = (P4, "a stock wallet gets its receipt");
     let waiting = history.stock_payments_begun.saturating_sub(history.stock_payments.len());
-    found.require(waiting == 0, P4, rule, || format!("{waiting} were still waiting"));
+    found.require_in_the_end(history, waiting == 0, rule, || {
+        format!("{waiting} were still waiting")
+    });
 }
 
 /// A balance is that after some block between the last that had been seen and the last committed.
 pub fn balances_are_true(history: &History, _: &[Fate], found: &mut Findings) {
+    let heads = Heads::of(history);
     let mut reads: Vec<(RangeInclusive<usize>, WalletId, Amount)> = Vec::new();
     for read in &history.reads {
         let Found::Balance(wallet, amount) = read.found else { continue };
         let seen = history.blocks.partition_point(|block| block.seen < read.asked);
         let least = if read.is_stale { 0 } else { seen };
-        reads.push((least..=most_blocks(history, read.answered), wallet, amount));
+        reads.push((least..=most_blocks(history, &heads, read.answered), wallet, amount));
     }
     if reads.is_empty() {
         return;
@@ -144,10 +147,7 @@ fn sent_from(history: &History) -> HashMap<WalletId, u64> {
 mod tests {
     use super::*;
     use crate::{
-        check::{
-            check,
-            tests::{BAD_LEG, FIRST_LEG, NATIVE, at, honest},
-        },
+        check::tests::{BAD_LEG, FIRST_LEG, NATIVE, at, check, honest},
         history::StockPayment,
     };
 
@@ -191,7 +191,7 @@ mod tests {
             ("never null", |h| h.stock_payments[0].last_null = Some(at(1_500))),
             ("only after", |h| h.reads[3].answered = at(10)),
             ("agrees", |h| h.stock_payments[0].tx = BAD_LEG),
-            ("by the end", |h| h.stock_payments_begun += 1),
+            ("gets its receipt", |h| h.stock_payments_begun += 1),
             ("filled nonce", |h| h.stock_payments[0].filled.as_mut().unwrap().nonce = 0),
             ("filled nonce", |h| h.stock_payments[0].filled.as_mut().unwrap().nonce = 9),
             ("gas limit", |h| h.stock_payments[0].filled.as_mut().unwrap().gas -= 1),

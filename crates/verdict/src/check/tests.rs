@@ -3,10 +3,11 @@
 use alloy_primitives::{Address, B256, U256};
 use kestrel_protocol::{Amount, Leg, Reason, genesis::TOTAL_SUPPLY};
 
-use super::{Promise, Promise::*, check};
+use super::{Promise, Promise::*, Violation};
 use crate::{
     history::{AllocationState as State, *},
-    workload::{BadLeg, BurstKind, EditKind},
+    report::{Conditions, Report},
+    workload::{BadLeg, BurstKind, EditKind, Workload},
 };
 
 const FUNDS: Amount = 1000 * UNIT;
@@ -38,8 +39,6 @@ pub fn honest() -> History {
         },
         wallets: vec![Address::with_last_byte(1), Address::with_last_byte(2)].into(),
         nonces: vec![0, 7],
-        read_at_rest: true,
-        doubts_resolved: true,
         ..History::default()
     };
     add_transactions(&mut history);
@@ -197,9 +196,36 @@ fn add_books(history: &mut History) {
     };
 }
 
+/// The violations of a history in which everything could be checked.
+#[track_caller]
+pub fn check(history: &History) -> Vec<Violation> {
+    let verdict = super::check(history);
+    let is_whole = verdict.coverage.iter().all(|it| it.skipped == 0);
+    assert!(is_whole || !verdict.violations.is_empty(), "{verdict:#?}");
+    verdict.violations
+}
+
+/// The rules that are left unchecked. None may be called broken, and the run may not pass.
+#[track_caller]
+pub fn skipped(doctor: impl FnOnce(&mut History)) -> Vec<&'static str> {
+    let mut history = honest();
+    doctor(&mut history);
+    let report = report_of(&history);
+    assert!(report.violations.is_empty(), "{:#?}", report.violations);
+    let rules = Vec::from_iter(report.checks.iter().filter(|it| it.skipped > 0).map(|it| it.rule));
+    assert_eq!(report.passed(), rules.is_empty());
+    assert!(rules.iter().all(|rule| report.to_string().contains(rule)));
+    rules
+}
+
+pub fn report_of(history: &History) -> Report {
+    let workload = Workload::parse("", "w.toml".as_ref()).unwrap();
+    Report::new(&workload, history, Conditions::at(at(0))).with(super::check(history))
+}
+
 /// `words` tell apart the rules of one promise.
 #[track_caller]
-fn caught(promise: Promise, words: &str, doctor: impl FnOnce(&mut History)) {
+pub fn caught(promise: Promise, words: &str, doctor: impl FnOnce(&mut History)) {
     let mut history = honest();
     doctor(&mut history);
     let found = check(&history);
@@ -267,7 +293,6 @@ fn p4_a_lost_doubled_or_contradicted_outcome() {
     caught(P4, "result", |h| {
         h.results.insert(NATIVE, FirstResult { seen: at(110), has_reverted: true });
     });
-    caught(P4, "in doubt", |h| h.doubts_resolved = false);
 }
 
 #[test]
@@ -320,9 +345,7 @@ fn the_report_gives_a_deferred_call_and_its_wallets_next_transaction_apart() {
     history.txs[NATIVE as usize].payment = Payment::Call(AppCall::Signature);
     history.blocks[0].included.swap(2, 3);
     history.blocks[0].included[..3].rotate_left(1);
-    let workload = crate::workload::Workload::parse("", "w.toml".as_ref()).unwrap();
-    let conditions = crate::report::Conditions::at(at(0));
-    let run = crate::report::Report::new(&workload, &history, None, conditions).run;
+    let run = report_of(&history).run;
     assert_eq!([run.payments.count, run.calls.count, run.deferred.count], [2, 1, 2]);
 }
 
@@ -355,7 +378,6 @@ fn p8_one_base_unit_astray_anywhere() {
     caught(P8, "that of its statement", |h| h.closing.banks[0].1 = h.statements[0][0].balance);
     caught(P8, "allocation's balance", |h| h.listed[0].1.amount += 1);
     caught(P8, "no gaps", |h| h.statements[1][0].seq = 2);
-    caught(P8, "at rest", |h| h.read_at_rest = false);
 }
 
 #[test]
@@ -433,25 +455,6 @@ fn a_burst_must_fail_in_the_right_way() {
     caught(P6, "only to revert", |h| {
         repeat(h, 0, None);
         h.blocks[1].included[0].reverted = false;
-    });
-}
-
-#[test]
-fn p8_a_revocation_that_outlasts_its_deadline_while_harrowgate_runs() {
-    // It is closing from 300 ms to 500 ms, and Harrowgate writes a line every 100 ms.
-    let delay = |history: &mut History, closes_by| {
-        history.edits[2].answer = Some((at(1205), EditAnswer::Delayed(closes_by)));
-        history.statements[0][2..4].iter_mut().for_each(|it| it.owned = Some((0, State::Closing)));
-    };
-    for closes_by in [400, 500] {
-        let mut history = honest();
-        delay(&mut history, closes_by);
-        assert!(check(&history).is_empty(), "{:#?}", check(&history));
-    }
-    caught(P8, "closesBy", |history| delay(history, 399));
-    caught(P8, "closesBy", |history| {
-        delay(history, 499);
-        history.statements[0][4].owned = Some((0, State::Closing));
     });
 }
 

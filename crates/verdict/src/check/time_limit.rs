@@ -47,10 +47,7 @@ fn pays_again(history: &History, fates: &[Fate], within: Duration, found: &mut F
 #[cfg(test)]
 mod tests {
     use super::{
-        super::{
-            check,
-            tests::{BAD_LEG, BEHIND, NATIVE, at, honest},
-        },
+        super::tests::{BAD_LEG, BEHIND, NATIVE, at, check, honest},
         *,
     };
 

@@ -5,6 +5,7 @@
 mod apps;
 mod expiries;
 mod harrowgate;
+mod heads;
 mod kestrel;
 mod legs;
 mod record;
@@ -17,11 +18,12 @@ pub use harrowgate::{
     Allocation, AllocationId, AllocationState, BankBalance, BankId, Commit, Edit, EditAnswer,
     EditId, HeadRead, LedgerMs, Listed, Update, UpdateKind,
 };
+pub use heads::Heads;
 pub use kestrel::{
     AdmissionRefusal, Answer, Block, BlockReport, Burst, Inclusion, Payment, Poll, Receipt, Resend,
     Route, StageTimes, Status, Tx, TxId, WalletBalance, WalletId,
 };
 pub use legs::RecentIds;
-pub use record::{Books, Fate, History, Setting, UNIT, UNKNOWN_TOKEN_GRANT};
+pub use record::{Books, Fate, History, Reading, Setting, UNIT, UNKNOWN_TOKEN_GRANT};
 pub use stock::{Filled, FirstResult, Found, Read, Step, StockPayment, Traffic};
 pub use time::{Clock, Time};

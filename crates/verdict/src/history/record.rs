@@ -58,7 +58,8 @@ impl Setting {
     }
 }
 
-/// Both ledgers, read while none of this run's transactions was open.
+/// Both ledgers, read while none of this run's transactions was open. The totals, which other generators
+/// may be moving, are all as of block `number`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Books {
@@ -81,6 +82,22 @@ pub struct Books {
     pub banks: Vec<(u64, BankBalance)>,
 }
 
+/// A part of the evidence that a run may fail to get.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Reading {
+    /// Those of every block up to the closing books.
+    Outcomes,
+    /// Those that are asked for after the drain.
+    Statuses,
+    Receipts,
+    Statements,
+    Commits,
+    Books,
+    /// The listing of allocations.
+    Allocations,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct History {
     pub setting: Setting,
@@ -93,10 +110,16 @@ pub struct History {
     pub closing: Books,
     /// Read with `closing`, for each wallet that sent or was paid that token.
     pub unknown_token_balances: BTreeMap<WalletId, U256>,
-    /// Whether `closing`, `listed` and `receipts` were read, and no outcome arrived meanwhile.
-    pub read_at_rest: bool,
-    /// Whether some node told the status of every send that was in doubt.
-    pub doubts_resolved: bool,
+    /// The wallets that `closing` was read for, unless that was all. The others are copies of `opening`.
+    pub read_wallets: Option<Vec<usize>>,
+    /// What could not be read to the end or at rest, and why.
+    pub unread: BTreeMap<Reading, String>,
+    /// When `drain_s` was over.
+    pub drain_end: Option<Time>,
+    /// Whether the generator stopped waiting while answers and outcomes were still coming.
+    pub gave_up_early: bool,
+    /// Every statement was read up to this time.
+    pub statements_reach: Option<Time>,
     pub txs: Vec<Tx>,
     pub bursts: Vec<Burst>,
     pub resends: Vec<Resend>,
@@ -124,7 +147,7 @@ pub struct History {
     /// Each bank's updates since the opening books.
     pub statements: Vec<Vec<Update>>,
     pub listed: Vec<(AllocationId, Listed)>,
-    /// One after another: each was asked after the one before was answered.
+    /// As they were answered. Those of different replicas overlap.
     pub heads: Vec<HeadRead>,
     pub commits: Vec<Commit>,
     pub expiries: Expiries,
@@ -186,10 +209,23 @@ impl History {
         fates
     }
 
+    /// Why a call that has no answer or outcome may yet have got one, if it may.
+    pub fn excuse_for_open(&self) -> Option<&str> {
+        let early =
+            self.gave_up_early.then_some("answers were still coming when the generator gave up");
+        early.or(self.unread.get(&Reading::Outcomes).map(String::as_str))
+    }
+
+    /// Every leg that settled between the opening and the closing books.
+    pub fn legs_in_the_books(&self) -> impl Iterator<Item = &Leg> {
+        let commits = self.commits.iter().filter(|commit| commit.number <= self.closing.number);
+        commits.flat_map(|commit| &commit.legs)
+    }
+
     /// What the legs of other generators moved.
     pub fn withdrawn_by_others(&self) -> Amount {
-        let legs = self.commits.iter().flat_map(|commit| &commit.legs);
-        legs.filter(|leg| self.setting.is_anothers(leg))
+        self.legs_in_the_books()
+            .filter(|leg| self.setting.is_anothers(leg))
             .fold(0, |sum, leg| sum.wrapping_add(leg.amount))
     }
 
@@ -245,6 +281,7 @@ impl History {
         table(out, "commit", &self.commits)?;
         table(out, "deadline", &self.expiries.heard)?;
         table(out, "committedAt", &self.expiries.committed_ms)?;
+        table(out, "unread", &self.unread)?;
         table(out, "note", &self.notes)?;
         out.flush()
     }

@@ -5,7 +5,7 @@ use std::{fmt, time::Duration};
 use serde::Serialize;
 
 use super::Event;
-use crate::history::{Block, History, Time};
+use crate::history::{Block, Heads, History, Time};
 
 #[derive(Clone, Debug, Serialize)]
 #[serde(rename_all = "camelCase")]
@@ -35,11 +35,9 @@ impl fmt::Display for FaultFigures {
 /// block with one of the run's transactions.
 pub fn first_heard(history: &History, zero: Time) -> Vec<Time> {
     let last_busy = history.blocks.iter().rposition(|block| block.ours().next().is_some());
-    let heard = |block: &Block| {
-        let read =
-            history.heads.get(history.heads.partition_point(|read| read.number < block.number));
-        read.map_or(block.seen, |read| read.answered.min(block.seen))
-    };
+    let heads = Heads::of(history);
+    let heard =
+        |block: &Block| heads.first_showing(block.number).unwrap_or(Time::MAX).min(block.seen);
     let blocks = &history.blocks[..last_busy.map_or(0, |last| last + 1)];
     blocks.iter().map(heard).filter(|&heard| heard >= zero).collect()
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use alloy_primitives::map::{HashMap, HashSet};
-use kestrel_protocol::TxHash;
+use kestrel_protocol::{Reason, TxHash};
 use rayon::prelude::*;
 use serde::Serialize;
 use strum::VariantArray;
@@ -21,7 +21,7 @@ use super::{
     timeline::{self, Second},
 };
 use crate::{
-    check::Violation,
+    check::{Coverage, Verdict, Violation},
     history::{Block, DeadlineHeard, Excuse, Fate, History, Payment, Time, Tx},
     workload::Workload,
 };
@@ -60,6 +60,9 @@ pub struct Report {
     /// False for a run against another kind of node, which makes none of the promises.
     pub checked: bool,
     pub violations: Vec<Violation>,
+    pub checks: Vec<Coverage>,
+    /// The transactions and edits that ended only after the drain.
+    pub late: usize,
     /// Why the run does not show what its workload asks for.
     pub invalid: Vec<String>,
     pub caveats: Vec<String>,
@@ -168,7 +171,6 @@ impl Report {
     pub fn new(
         workload: &Workload,
         history: &History,
-        violations: Option<Vec<Violation>>,
         Conditions { zero, drained, usage, faults, invalid, caveats }: Conditions,
     ) -> Self {
         let (fates, completions) = (history.fates(), edits::completions(history));
@@ -231,8 +233,10 @@ impl Report {
             resends: history.resends.len(),
             sends_in_doubt: history.txs.iter().filter(|tx| tx.in_doubt).count(),
             notes: history.notes.clone(),
-            checked: violations.is_some(),
-            violations: violations.unwrap_or_default(),
+            checked: false,
+            violations: Vec::new(),
+            checks: Vec::new(),
+            late: facts.late(),
             invalid,
             caveats,
             phases,
@@ -246,9 +250,18 @@ impl Report {
         }
     }
 
-    /// Whether every promise held, in a run that was played as written.
+    /// Adds what the checks found. A run in which any case was skipped is invalid.
+    pub fn with(mut self, Verdict { violations, coverage }: Verdict) -> Self {
+        let skipped = coverage.iter().filter(|rule| rule.skipped > 0).count();
+        self.invalid.extend(
+            (skipped > 0).then(|| format!("{skipped} of the rules could not be checked in full")),
+        );
+        Self { checked: true, violations, checks: coverage, ..self }
+    }
+
+    /// Whether every promise was checked and held, in a run that was played as written.
     pub fn passed(&self) -> bool {
-        self.violations.is_empty() && self.invalid.is_empty()
+        self.violations.is_empty() && self.invalid.is_empty() && self.late == 0
     }
 }
 
@@ -339,6 +352,23 @@ impl Facts<'_> {
             refusals,
             edits,
         }
+    }
+
+    /// What waits for a missing nonce is refused only after 30 s, however short the drain is.
+    fn late(&self) -> usize {
+        let is_late = |at: Time| self.history.drain_end.is_some_and(|end| at > end);
+        let txs = self.history.txs.iter().zip(&self.fates).filter(|(tx, fate)| match **fate {
+            Fate::Refused {
+                reason: Some(Reason::NonceGap | Reason::EarlierTransactionRefused),
+                ..
+            } => false,
+            Fate::Finalized { block, .. } | Fate::Refused { block, .. } => is_late(
+                *self.receipts.get(&tx.hash).unwrap_or(&self.history.blocks[block as usize].seen),
+            ),
+            Fate::NotAccepted(_) | Fate::Open => tx.answer.is_some_and(|(at, _)| is_late(at)),
+        });
+        let edits = self.history.edits.iter().filter_map(|edit| edit.answer);
+        txs.count() + edits.filter(|(at, _)| is_late(*at)).count()
     }
 
     fn timeline(&self, zero: Time) -> Vec<Second> {

@@ -3,6 +3,7 @@
 use std::fmt::{Display, Formatter, Result};
 
 use super::{Figures, Report, Spread, refusals::Class, spread::WINDOW_S};
+use crate::check::Coverage;
 
 fn time(seconds: f64) -> String {
     if seconds < 1.0 { format!("{:.1} ms", seconds * 1e3) } else { format!("{seconds:.3} s") }
@@ -186,6 +187,12 @@ impl Report {
     fn remarks(&self, f: &mut Formatter) -> Result {
         let mut remarks: Vec<_> = self.faults.iter().map(ToString::to_string).collect();
         remarks.extend(self.caveats.iter().cloned());
+        let was_struck = |name| self.faults.iter().any(|it| it.event.nodes.contains(name));
+        let restarted = self.usage.restarted.iter().filter(|name| !was_struck(name));
+        remarks.extend(
+            restarted
+                .map(|name| format!("{name} restarted, though no fault of the workload hit it.")),
+        );
         let unplaced = (
             "a good leg found no allocation, and went as a transfer",
             self.legs_without_allocation,
@@ -210,12 +217,30 @@ impl Report {
             worst - self.floor_s,
             self.run.finalized_per_s,
         )?;
+        let covered = self.checks.chunk_by(|a, b| a.promise == b.promise).map(|rules| {
+            format!(
+                "{} of {:?}",
+                rules.iter().map(|rule| rule.covered).sum::<u64>(),
+                rules[0].promise
+            )
+        });
+        if self.checked {
+            writeln!(f, "Cases checked: {}.", Vec::from_iter(covered).join(", "))?;
+        }
+        for Coverage { promise, rule, skipped, why, .. } in &self.checks {
+            why.iter().try_for_each(|why| {
+                writeln!(f, "NOT CHECKED {promise:?}, {skipped} times: {rule}\n    {why}")
+            })?;
+        }
         for violation in &self.violations {
             let (promise, rule, count) = (violation.promise, violation.rule, violation.count);
             writeln!(f, "VIOLATED {promise:?}, {count} times: {rule}")?;
             violation.examples.iter().try_for_each(|example| writeln!(f, "    {example}"))?;
         }
         self.invalid.iter().try_for_each(|why| writeln!(f, "INVALID: {why}"))?;
+        if self.late > 0 {
+            writeln!(f, "LATE: {} transactions and edits ended only after `drain_s`", self.late)?;
+        }
         let unexplained = self.run.unexplained_refusals;
         match (self.passed(), self.checked) {
             (true, _) if unexplained > 0 => writeln!(

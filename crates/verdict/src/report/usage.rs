@@ -1,6 +1,6 @@
 //! What the cluster spent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
@@ -24,6 +24,8 @@ pub struct Usage {
     pub largest_rss_mib_by_role: BTreeMap<String, f64>,
     /// The longest that a restarted process of each role took until a round found it ready.
     pub slowest_restart_s_by_role: BTreeMap<String, f64>,
+    /// The nodes whose process was replaced during the run, whatever ended it.
+    pub restarted: BTreeSet<String>,
     pub samples: Vec<Sample>,
     pub blocks_discarded: u64,
     pub proofs_started: u64,
