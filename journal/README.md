@@ -332,6 +332,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | [tests-on-a-host-that-stalls](tests-on-a-host-that-stalls.md) | Tests failed by chance because they judged one look just after a stall, so the harness now repeats what a client would, and excuses a first look only after a stall that it has measured. |  |
 | [the-queues-behind-the-turnstile](the-queues-behind-the-turnstile.md) | The 8 s were in the generator and in Tokio's queues. A full chain or rpc node now turns new payments away, and the end of a stall does not. |  |
 | [turning-a-wallet-away](turning-a-wallet-away.md) | A refused fill gets the prices alone, the line is kept short, and a busy node slows its waiting wallets' polls. |  |
+| [two-kinds-of-client](two-kinds-of-client.md) | A workload chooses a load balancer with patient wallets, or impatient clients, and neither gives up a nonce that is in doubt. |  |
 | [two-real-builds](two-real-builds.md) | CI upgrades to a second build that a script makes from this source, and compares the formats with a record of the last release. Every message travels as a struct. |  |
 | [virtual-time](virtual-time.md) | The nodes' tests run on a clock that leaves out waits for a busy machine. |  |
 
@@ -887,6 +888,8 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [Tests starved each other in CI](bugs/tests-starved-each-other-in-ci.md)
 - [Why some tests failed only now and then](bugs/tests-that-failed-now-and-then.md)
 - [An audit passed although stored history was damaged](bugs/the-audit-passed-over-damage.md)
+- [The bench passed runs in which it had missed a breach](bugs/the-bench-passed-what-it-had-missed.md)
+- [The bench reported breaches that were none](bugs/the-bench-reported-breaches-that-were-none.md)
 - [The demo's client called an accepted send a failure](bugs/the-demos-client-gave-up-on-a-slow-send.md)
 - [The load generator misjudged statements, and could not read many](bugs/the-generator-misread-statements.md)
 - [The generator blamed the nodes for its own deadline](bugs/the-generators-last-check-ran-out-of-time.md)

@@ -41,7 +41,8 @@ A wallet gave up a shed send even if another copy had had no answer, and signed 
 | --- | --- |
 | Never use the nonce again | All of that wallet's later payments would be refused. |
 | Ask for the status first | `null` does not rule out a copy that is still on its way, and each such query searches the archive. |
-| **Count the copies that have no answer, and resend the bytes while there is one** | Chosen. It is what the manual tells wallets to do. |
+| Resend the bytes while any copy has no answer | Built first, and wrong. Once answers take over a second, some copy is always under way, so a wallet that should give up never does. With a site cut off at 12,000 a second on three overloaded cores, 217,000 of 240,000 sends were shed, only 46,000 were given up, and the p99 was 79 s. |
+| **Send no more, wait for the copies that are under way, and resend only if one ends with no answer** | Chosen. Resending is what the manual tells a wallet in doubt to do. |
 
 A send whose every copy was shed is now known not to be in doubt. So the checker requires that it has no outcome, and the generator no longer asks about each one after the run, which took minutes at about 500 queries a second for each node.
 The cost is that `notAccepted` no longer counts every send that was shed, so the report has `shed`.

@@ -51,13 +51,16 @@ pub enum Heard<T> {
         at: Time,
         result: Result<Option<T>, Box<RpcError>>,
     },
-    /// One copy got no definite answer. `doubt` if it may have taken effect.
+    /// One copy has ended with no definite answer. `doubt` if it may have taken effect.
     Nothing { call: u32, doubt: bool },
+    /// One copy is taking so long that another may go. It still ends in one of the other two ways.
+    Overdue { call: u32 },
 }
 
 enum Report<T> {
     Replies { node: usize, asked: Time, at: Time, replies: Vec<Reply<T>>, overdue: bool },
-    Failed { node: usize, calls: Vec<u32>, doubt: bool, health: EndpointHealth },
+    Failed { node: usize, calls: Vec<u32>, doubt: bool, overdue: bool },
+    Overdue { node: usize, calls: Vec<u32> },
 }
 
 struct Waiting {
@@ -193,38 +196,19 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
             let batch = (body.into(), calls.len());
             let mut post =
                 std::pin::pin!(endpoints.post(node, token.as_deref(), batch, GIVE_UP_AFTER));
-            let timely = tokio::select! {
+            let (replies, overdue) = tokio::select! {
                 biased;
-                replies = &mut post => Ok(replies),
-                () = until_overdue => Err(()),
-            };
-            let overdue = timely.is_err();
-            let replies = match timely {
-                Ok(Ok(replies)) => replies,
-                Ok(Err(error)) => {
-                    let doubt = error.leaves_doubt();
-                    return reporter
-                        .send(Report::Failed {
-                            node,
-                            calls,
-                            doubt,
-                            health: EndpointHealth::Failing,
-                        })
-                        .ok();
-                }
-                Err(()) => {
-                    reporter
-                        .send(Report::Failed {
-                            node,
-                            calls,
-                            doubt: true,
-                            health: EndpointHealth::Slow,
-                        })
-                        .ok()?;
-                    post.await.ok()?
+                replies = &mut post => (replies, false),
+                () = until_overdue => {
+                    reporter.send(Report::Overdue { node, calls: calls.clone() }).ok()?;
+                    (post.await, true)
                 }
             };
-            reporter.send(Report::Replies { node, asked, at: clock.now(), replies, overdue }).ok()
+            let report = match replies {
+                Ok(replies) => Report::Replies { node, asked, at: clock.now(), replies, overdue },
+                Err(error) => Report::Failed { node, calls, doubt: error.leaves_doubt(), overdue },
+            };
+            reporter.send(report).ok()
         });
     }
 
@@ -232,10 +216,15 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
     pub fn receive(&mut self, mut hear: impl FnMut(Heard<T>)) {
         while let Ok(report) = self.reports.try_recv() {
             match report {
-                Report::Failed { node, calls, doubt, health } => {
-                    self.requests -= 1;
-                    self.router.judge(node, health);
-                    calls.into_iter().for_each(|call| self.repeat(call, node, doubt, &mut hear));
+                Report::Overdue { node, calls } => {
+                    self.give_up_on(node, &calls, EndpointHealth::Slow);
+                    calls.into_iter().for_each(|call| hear(Heard::Overdue { call }));
+                }
+                Report::Failed { node, calls, doubt, overdue } => {
+                    if !overdue {
+                        self.give_up_on(node, &calls, EndpointHealth::Failing);
+                    }
+                    calls.into_iter().for_each(|call| hear(Heard::Nothing { call, doubt }));
                 }
                 Report::Replies { node, asked, at, replies, overdue } => {
                     self.requests -= usize::from(!overdue);
@@ -247,9 +236,12 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
                         match error {
                             Some(error) if !self.is_definite(&error) => {
                                 if !overdue {
-                                    let doubt = error.code == RpcError::IN_DOUBT;
-                                    self.repeat(call, node, doubt, &mut hear);
+                                    self.repeat(call, node);
                                 }
+                                hear(Heard::Nothing {
+                                    call,
+                                    doubt: error.code == RpcError::IN_DOUBT,
+                                });
                             }
                             error => {
                                 health = EndpointHealth::Works;
@@ -270,11 +262,16 @@ impl<T: DeserializeOwned + Send + 'static> Outbox<T> {
         }
     }
 
-    fn repeat(&mut self, call: u32, node: usize, doubt: bool, hear: &mut impl FnMut(Heard<T>)) {
+    fn give_up_on(&mut self, node: usize, calls: &[u32], health: EndpointHealth) {
+        self.requests -= 1;
+        self.router.judge(node, health);
+        calls.iter().for_each(|&call| self.repeat(call, node));
+    }
+
+    fn repeat(&mut self, call: u32, node: usize) {
         if self.policy.persistent {
             self.push(call, Some(node));
         }
-        hear(Heard::Nothing { call, doubt });
     }
 }
 

@@ -51,8 +51,12 @@ struct Tracked {
     resends_shed: bool,
     /// It is in that pause.
     is_pausing: bool,
-    /// The copies that may have been accepted: those under way, and those whose answers were lost.
-    unanswered: u16,
+    /// The copies that have yet to end.
+    under_way: u16,
+    /// Some copy has ended with no definite answer, and may have been accepted.
+    has_lost_a_copy: bool,
+    /// A copy was shed. The wallet sends no more, and gives up if those under way are shed too.
+    is_giving_up: bool,
     /// The wallet is waiting for it.
     open: bool,
     /// Its leg, if any, has a unit claimed.
@@ -236,13 +240,13 @@ impl Wallets {
         };
         let prepare = |id| {
             let (tx, tracked) = (&mut history.txs[id as usize], &mut self.tracked[id as usize]);
-            if tx.answer.is_some() || tracked.decided {
+            if tx.answer.is_some() || tracked.decided || tracked.is_giving_up {
                 return None;
             }
             let is_first = tx.sent.is_none();
             tx.sent.get_or_insert(now);
             tx.copies = tx.copies.saturating_add((!is_first).into());
-            tracked.unanswered = tracked.unanswered.saturating_add(1);
+            tracked.under_way = tracked.under_way.saturating_add(1);
             Some((history.dev_wallet_of(id), unsigned(history, id), is_first))
         };
         self.sends.flush_later(SEND, prepare, sign.clone());
@@ -294,15 +298,16 @@ impl Wallets {
 
     fn hear_of_sends(&mut self, history: &mut History, mut sends: Vec<Heard<B256>>, now: Time) {
         sends.retain(|heard| {
-            self.count_copy(history, heard);
-            !self.pauses_after(history, heard)
+            self.count_copy(history, heard, now);
+            !self.awaits_more(history, heard)
         });
         let stocks = self.receive_stock(history, now);
-        stocks.iter().for_each(|heard| self.count_copy(history, heard));
+        stocks.iter().for_each(|heard| self.count_copy(history, heard, now));
         self.learn_hashes(history);
         for heard in sends.into_iter().chain(stocks) {
             match heard {
                 Heard::Nothing { call, doubt } => history.txs[call as usize].in_doubt |= doubt,
+                Heard::Overdue { call } => history.txs[call as usize].in_doubt = true,
                 Heard::Answer { call, node, at, result, .. } => {
                     let answer = read_answer(history, call, result);
                     self.answered(history, call, (at, answer), node);
@@ -318,6 +323,7 @@ impl Wallets {
                 history.expiries.heard.extend(reply.as_ref().and_then(|it| it.deadline(tx, at)));
                 history.polls.push(Poll { tx, asked, status: read_status(reply) });
             }
+            Heard::Overdue { .. } => {}
             _ => unanswered += 1,
         };
         self.polls.receive(|heard| record(history, heard));
@@ -367,7 +373,7 @@ impl Wallets {
             return;
         }
         if let Answer::NotAccepted(refusal) = answer {
-            tx.in_doubt = tracked.unanswered > 0;
+            tx.in_doubt = tracked.under_way > 0 || tracked.has_lost_a_copy;
             self.counts.refused += 1;
             self.close(history, id, false);
             self.give_up(history, id, refusal == AdmissionRefusal::NonceTooLow);

@@ -5,38 +5,54 @@ use alloy_primitives::B256;
 use super::{Task, Wallets};
 use crate::{
     client::{Failure, Heard, RpcError},
-    history::{History, Time, Tx},
+    history::{History, Time, Tx, TxId},
     play::{backoff, stock::StockSend},
 };
 
 impl Wallets {
-    pub(super) fn count_copy(&mut self, history: &mut History, heard: &Heard<B256>) {
-        let (Heard::Answer { call, .. } | Heard::Nothing { call, doubt: false }) = *heard else {
-            return;
-        };
-        let unanswered = &mut self.tracked[call as usize].unanswered;
-        *unanswered = unanswered.saturating_sub(1);
-        if matches!(heard, Heard::Answer { result: Err(error), .. } if error.is_shed()) {
-            let times_shed = &mut history.txs[call as usize].times_shed;
-            *times_shed = times_shed.saturating_add(1);
+    /// Notes the end of a copy.
+    pub(super) fn count_copy(&mut self, history: &mut History, heard: &Heard<B256>, now: Time) {
+        let (Heard::Answer { call, .. } | Heard::Nothing { call, .. }) = *heard else { return };
+        let (tx, tracked) = (&mut history.txs[call as usize], &mut self.tracked[call as usize]);
+        tracked.under_way = tracked.under_way.saturating_sub(1);
+        match heard {
+            Heard::Answer { result: Err(error), .. } if error.is_shed() => {
+                tx.times_shed = tx.times_shed.saturating_add(1);
+            }
+            Heard::Nothing { doubt, .. } => {
+                tracked.has_lost_a_copy |= doubt;
+                if std::mem::take(&mut tracked.is_giving_up) {
+                    self.pause(history, call, now);
+                }
+            }
+            _ => {}
         }
     }
 
-    /// Whether this copy was turned away unjudged, and its wallet will send the same bytes again. Even one that
-    /// gives up shed sends must do so while another copy may have been accepted, since that has its nonce.
-    pub(super) fn pauses_after(&mut self, history: &mut History, heard: &Heard<B256>) -> bool {
+    /// Whether this copy was turned away unjudged, and that is not yet its wallet's answer. Even a wallet that
+    /// gives up shed sends cannot do so while another copy may have been accepted, since that has its nonce.
+    pub(super) fn awaits_more(&mut self, history: &History, heard: &Heard<B256>) -> bool {
         let Heard::Answer { call: id, at, result: Err(error), .. } = heard else { return false };
-        let (tx, tracked) = (history.tx(*id), &mut self.tracked[*id as usize]);
-        let is_unjudged = error.is_shed() || error.code == RpcError::BUSY;
-        if !(tracked.resends_shed && error.is_shed() || tracked.unanswered > 0 && is_unjudged) {
+        let tracked = &mut self.tracked[*id as usize];
+        if !error.is_shed() && error.code != RpcError::BUSY {
             return false;
         }
+        if tracked.resends_shed && error.is_shed() || tracked.has_lost_a_copy {
+            self.pause(history, *id, *at);
+            return true;
+        }
+        tracked.is_giving_up = tracked.under_way > 0;
+        tracked.is_giving_up
+    }
+
+    /// Sends the same bytes again after a pause.
+    fn pause(&mut self, history: &History, id: TxId, shed: Time) {
+        let (tx, tracked) = (history.tx(id), &mut self.tracked[id as usize]);
         // Several copies of one send may be shed, and one may be after another was accepted.
         if tx.answer.is_none() && !std::mem::replace(&mut tracked.is_pausing, true) {
-            let task = Task::SendShed { tx: *id, shed: *at };
-            self.timers.set(*at + backoff::pause(self.clients, tx.sender, tx.times_shed), task);
+            let pause = backoff::pause(self.clients, tx.sender, tx.times_shed);
+            self.timers.set(shed + pause, Task::SendShed { tx: id, shed });
         }
-        true
     }
 
     /// The generator settles each send that got no definite answer, unless its wallet repeats it.
@@ -48,8 +64,8 @@ impl Wallets {
             // Each copy of a stock wallet's is counted as it ends.
             let is_shed_again =
                 is_repeated && matches!(&answer, Err(Failure::Rpc(it)) if it.is_shed());
-            let unanswered = &mut self.tracked[call as usize].unanswered;
-            *unanswered = unanswered.saturating_add((!is_shed_again).into());
+            let under_way = &mut self.tracked[call as usize].under_way;
+            *under_way = under_way.saturating_add((!is_shed_again).into());
             let result = match answer {
                 Ok(hash) => Ok(hash),
                 Err(_) if is_shed_again => {
@@ -100,7 +116,7 @@ mod tests {
         let mut wallets = Wallets::new((&rpc, Clock::start()), Clients::Impatient, &history, rng);
         let (payment, times) = ((0, Payment::Native { to: 0 }), (Time::MIN, Time::MIN));
         wallets.pay(&mut history, payment, times, false);
-        wallets.tracked[0].unanswered = 2;
+        wallets.tracked[0].under_way = 2;
         wallets.hear_of_sends(&mut history, Vec::from_iter(heard), Time::MIN);
         wallets.pay(&mut history, payment, times, false);
         history.txs[1].nonce
@@ -114,7 +130,9 @@ mod tests {
         };
         let nothing = |doubt| Heard::Nothing { call: 0, doubt };
         assert_eq!(next_nonce([nothing(true), shed()]), 1);
-        assert_eq!(next_nonce([nothing(true), shed(), shed()]), 0);
+        assert_eq!(next_nonce([Heard::Overdue { call: 0 }, shed()]), 1);
+        assert_eq!(next_nonce([shed(), nothing(true)]), 1);
+        assert_eq!(next_nonce([Heard::Overdue { call: 0 }, shed(), shed()]), 0);
         assert_eq!(next_nonce([nothing(false), shed()]), 0);
     }
 }
