@@ -59,6 +59,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 
 | Entry | Summary | Overturned by |
 | --- | --- | --- |
+| [a-cheaper-expiry](a-cheaper-expiry.md) | One tree of pointers to senders holds the tombstones, so an expiry takes an eighth of the memory and about half of the time there, and no hashed rule changes. |  |
 | [amendments-at-a-block](amendments-at-a-block.md) | Harrowgate schedules whole parameters by block number, and its heartbeat carries what roles without blocks need. |  |
 | [an-income-for-heavy-work](an-income-for-heavy-work.md) | An eighth of a core is free for heavy work, and paid gas earns more. Long transactions run on another thread. |  |
 | [base-fee](base-fee.md) | The base fee is 7 wei, and what it burns goes to the operator. |  |

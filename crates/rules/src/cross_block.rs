@@ -240,15 +240,13 @@ impl From<CrossBlockState> for Edits {
             .map(|tx| Edit::Enqueue { tx: tx.clone(), ready: queue.is_ready(tx.position) });
         let limits = v1_limits.iter().map(|(at, limit)| Edit::SenderLimit(at, Some(limit)));
         let blocked = blocked.iter().map(|(&sender, &nonce)| Edit::Blocked(sender, Some(nonce)));
-        let floors = tombstones.sender_edits(&Tombstones::default());
-        let tombstones = tombstones.iter().map(Edit::AddTombstone);
         let turns = state.turns.by_ticket.iter().map(|(&ticket, &at)| Edit::Turn(at, Some(ticket)));
         let budgets = (state.budgets != Budgets::default()).then_some(Edit::Budgets(state.budgets));
         let served =
             (state.turns.served != Served::default()).then_some(Edit::Served(state.turns.served));
         let outages = (state.outages.by_end.iter())
             .map(|(&end_ms, &excused_ms)| Edit::Outage { end_ms, excused_ms: Some(excused_ms) });
-        let edits = queued.chain(limits).chain(blocked).chain(floors).chain(tombstones);
+        let edits = queued.chain(limits).chain(blocked).chain(tombstones.edits());
         let order = state.kept_order.clone().map(|order| Edit::KeptOrder(Some(order)));
         let order = order.into_iter().chain(state.forfeit.map(|it| Edit::Forfeit(Some(it))));
         let late = state.deferred_late.iter().map(|(&at, &ms)| Edit::DeferredLate(at, Some(ms)));

@@ -11,12 +11,7 @@ pub struct TombstoneChanges(Vec<Edit>);
 impl CrossBlockState {
     /// Removes the tombstones, price floors and standings, and returns how they differ from `base`'s.
     pub fn take_tombstones(&mut self, base: &Self) -> TombstoneChanges {
-        let (old, new) = (&base.tombstones, std::mem::take(&mut self.tombstones));
-        let (removed, added) = new.diff(old);
-        let edits = (removed.into_iter().map(Edit::RemoveTombstone))
-            .chain(added.into_iter().map(Edit::AddTombstone))
-            .chain(new.sender_edits(old));
-        TombstoneChanges(edits.collect())
+        TombstoneChanges(std::mem::take(&mut self.tombstones).edits_from(&base.tombstones))
     }
 
     /// Undoes [`CrossBlockState::take_tombstones`]. False if the changes do not fit `base`.

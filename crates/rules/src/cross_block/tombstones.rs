@@ -3,15 +3,21 @@
 //! A refusal leaves a tombstone until its nonce is spent. None ever expires, since its sender may
 //! have paid by another transaction. So there can be many, and nothing here costs more for that
 //! than a logarithm: copies share their maps, and the digest is kept up to date with each edit.
+//!
+//! A stall can expire a payment of every sender, and each block in flight then has its own copy of the
+//! nodes that it changed. So the tree of senders holds only pointers. `journal/a-cheaper-expiry.md` has
+//! the figures.
 
-use std::collections::BTreeSet;
+mod own;
+
 use std::sync::Arc;
 
-use alloy_primitives::{Address, B256, map::FbBuildHasher};
-use imbl::{GenericHashMap, OrdMap, OrdSet, ordmap::DiffItem, shared_ptr::DefaultSharedPtr};
+use alloy_primitives::{Address, B256};
+use imbl::{OrdMap, OrdSet, ordmap::DiffItem};
 use kestrel_protocol::TxHash;
 use serde::{Deserialize, Serialize};
 
+use self::own::{Entry, Own};
 use super::Edit;
 use crate::meter::Work;
 
@@ -54,11 +60,41 @@ pub(crate) struct Standing {
     pub nonce: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default)]
 struct Sender {
-    count: u32,
+    own: Own,
     floor: Option<PriceFloor>,
     standing: Standing,
+}
+
+/// Two are equal only if they share their memory, which lets a diff pass over them.
+#[derive(Clone, Debug, Default)]
+struct Shared(Arc<Sender>);
+
+impl PartialEq for Shared {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+/// An address, in the same order. Numbers compare much faster than bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct SenderKey([u32; 5]);
+
+impl From<Address> for SenderKey {
+    fn from(address: Address) -> Self {
+        Self(std::array::from_fn(|at| u32::from_be_bytes(address.as_chunks().0[at])))
+    }
+}
+
+impl From<SenderKey> for Address {
+    fn from(key: SenderKey) -> Self {
+        Self::from_slice(key.0.map(u32::to_be_bytes).as_flattened())
+    }
+}
+
+fn whole(sender: Address, ((nonce, hash), price): Entry) -> Tombstone {
+    Tombstone { sender, nonce, hash, price }
 }
 
 /// The tombstones that a sender with this nonce keeps, whatever others do.
@@ -69,16 +105,19 @@ fn own_few(next_nonce: u64) -> u64 {
 impl Sender {
     /// How many of its tombstones take room that all senders share.
     fn shared(&self) -> usize {
-        u64::from(self.count).saturating_sub(own_few(self.standing.nonce)) as usize
+        (self.own.len() as u64).saturating_sub(own_few(self.standing.nonce)) as usize
+    }
+
+    fn is_empty(&self) -> bool {
+        self.own.len() == 0 && self.floor.is_none() && self.standing == Standing::default()
     }
 }
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Tombstones {
-    by_nonce: OrdMap<(Address, u64, TxHash), u128>,
-    by_price: OrdSet<(Address, u128, u64, TxHash)>,
     /// Only those that have a tombstone, a floor or a standing.
-    senders: GenericHashMap<Address, Sender, FbBuildHasher<20>, DefaultSharedPtr>,
+    senders: OrdMap<SenderKey, Shared>,
+    len: usize,
     /// How many of `senders` fall in each cell, or nothing before the first. Every transaction asks
     /// about its sender, and this spares nearly all of them the map. A full cell stays full.
     cells: Arc<Vec<u8>>,
@@ -97,17 +136,15 @@ fn cell(sender: Address) -> usize {
 impl Tombstones {
     pub fn insert(&mut self, tombstone: Tombstone) {
         let Tombstone { sender, nonce, hash, price } = tombstone;
-        self.by_nonce.insert((sender, nonce, hash), price);
-        self.by_price.insert((sender, price, nonce, hash));
-        self.edit_sender(sender, |sender| sender.count += 1);
+        self.edit_sender(sender, |sender| sender.own.insert(((nonce, hash), price)));
+        self.len += 1;
         self.sum.fold(&("tombstone", tombstone), u16::wrapping_add);
     }
 
     pub fn remove(&mut self, tombstone: Tombstone) {
-        let Tombstone { sender, nonce, hash, price } = tombstone;
-        self.by_nonce.remove(&(sender, nonce, hash)).expect("only what is there is removed");
-        self.by_price.remove(&(sender, price, nonce, hash));
-        self.edit_sender(sender, |sender| sender.count -= 1);
+        let Tombstone { sender, nonce, hash, .. } = tombstone;
+        self.edit_sender(sender, |sender| sender.own.remove((nonce, hash)));
+        self.len -= 1;
         self.sum.fold(&("tombstone", tombstone), u16::wrapping_sub);
     }
 
@@ -138,17 +175,17 @@ impl Tombstones {
     }
 
     fn edit_sender(&mut self, address: Address, edit: impl FnOnce(&mut Sender)) {
-        let sender = self.senders.entry(address).or_default();
-        let (was_listed, was_shared) = (*sender != Sender::default(), sender.shared());
+        let sender = Arc::make_mut(&mut self.senders.entry(address.into()).or_default().0);
+        let (was_listed, was_shared) = (!sender.is_empty(), sender.shared());
         edit(sender);
-        let (is_listed, shared) = (*sender != Sender::default(), sender.shared());
+        let (is_listed, shared) = (!sender.is_empty(), sender.shared());
         if shared != was_shared {
             self.shared = self.shared + shared - was_shared;
             self.by_shared.remove(&(was_shared, address));
             self.by_shared.extend((shared > 0).then_some((shared, address)));
         }
         if !is_listed {
-            self.senders.remove(&address);
+            self.senders.remove(&SenderKey::from(address));
         }
         if is_listed != was_listed {
             let cells = Arc::make_mut(&mut self.cells);
@@ -169,7 +206,7 @@ impl Tombstones {
     #[inline]
     fn sender(&self, address: Address) -> Option<&Sender> {
         self.cells.get(cell(address)).filter(|count| **count > 0)?;
-        self.senders.get(&address)
+        self.senders.get(&SenderKey::from(address)).map(|it| &*it.0)
     }
 
     #[inline]
@@ -178,40 +215,45 @@ impl Tombstones {
     }
 
     pub fn has(&self, sender: Address, nonce: u64, hash: TxHash) -> bool {
-        self.has_any(sender) && self.by_nonce.contains_key(&(sender, nonce, hash))
+        self.sender(sender).is_some_and(|it| it.own.price_of((nonce, hash)).is_some())
     }
 
     pub fn has_nonce(&self, sender: Address, nonce: u64) -> bool {
-        let next = self.by_nonce.get_next(&(sender, nonce, B256::ZERO));
-        next.is_some_and(|(found, _)| (found.0, found.1) == (sender, nonce))
+        self.first_from(sender, nonce).is_some_and(|found| found.nonce == nonce)
+    }
+
+    fn first_from(&self, sender: Address, nonce: u64) -> Option<Tombstone> {
+        Some(whole(sender, self.sender(sender)?.own.first_from((nonce, B256::ZERO))?))
     }
 
     /// How many the sender has at this nonce. Nobody pays for the count, so it stops at 16.
     pub fn count_at(&self, sender: Address, nonce: u64) -> usize {
-        let hashes = (sender, nonce, B256::ZERO)..=(sender, nonce, B256::repeat_byte(u8::MAX));
-        if self.has_any(sender) { self.by_nonce.range(hashes).take(16).count() } else { 0 }
+        self.sender(sender).map_or(0, |it| it.own.count_at(nonce, 16))
     }
 
-    pub fn has_exactly(&self, Tombstone { sender, nonce, hash, price }: &Tombstone) -> bool {
-        self.by_nonce.get(&(*sender, *nonce, *hash)) == Some(price)
+    pub fn has_exactly(&self, &Tombstone { sender, nonce, hash, price }: &Tombstone) -> bool {
+        self.sender(sender).is_some_and(|it| it.own.price_of((nonce, hash)) == Some(price))
     }
 
-    /// Those that only `base` has, and those that only this has. What they share in memory is skipped.
-    pub fn diff(&self, base: &Self) -> (Vec<Tombstone>, Vec<Tombstone>) {
-        let whole =
-            |&(sender, nonce, hash): &_, &price: &_| Tombstone { sender, nonce, hash, price };
-        let (mut removed, mut added) = (Vec::new(), Vec::new());
-        for item in base.by_nonce.diff(&self.by_nonce) {
-            match item {
-                DiffItem::Remove(key, price) => removed.push(whole(key, price)),
-                DiffItem::Add(key, price) => added.push(whole(key, price)),
-                DiffItem::Update { old, new } => {
-                    removed.push(whole(old.0, old.1));
-                    added.push(whole(new.0, new.1));
-                }
-            }
+    /// The edits that turn `base` into this: the tombstones that go, those that come, and then floors and
+    /// standings, each in order of address. What the two share in memory is skipped.
+    pub fn edits_from(&self, base: &Self) -> Vec<Edit> {
+        let (mut removed, mut added, mut marked) = (Vec::new(), Vec::new(), Vec::new());
+        let none = Sender::default();
+        for item in base.senders.diff(&self.senders) {
+            let (key, old, new) = match item {
+                DiffItem::Remove(key, old) => (key, &*old.0, &none),
+                DiffItem::Add(key, new) => (key, &none, &*new.0),
+                DiffItem::Update { old, new } => (old.0, &*old.1.0, &*new.1.0),
+            };
+            let at = Address::from(*key);
+            let only =
+                |a: &Sender, b: &Sender| a.own.without(&b.own).into_iter().map(|it| whole(at, it));
+            removed.extend(only(old, new).map(Edit::RemoveTombstone));
+            added.extend(only(new, old).map(Edit::AddTombstone));
+            marked.extend(mark_edits(at, old, new));
         }
-        (removed, added)
+        removed.into_iter().chain(added).chain(marked).collect()
     }
 
     pub fn floor(&self, sender: Address) -> Option<PriceFloor> {
@@ -223,7 +265,7 @@ impl Tombstones {
     }
 
     pub fn count(&self, sender: Address) -> u32 {
-        self.sender(sender).map_or(0, |it| it.count)
+        self.sender(sender).map_or(0, |it| it.own.len() as u32)
     }
 
     pub fn takes_shared_room(&self, sender: Address) -> bool {
@@ -238,8 +280,7 @@ impl Tombstones {
 
     /// The one of `sender`'s with the lowest nonce, if that is below `next_nonce`.
     pub fn first_spent(&self, sender: Address, next_nonce: u64) -> Option<Tombstone> {
-        let (&(found, nonce, hash), &price) = self.by_nonce.get_next(&(sender, 0, B256::ZERO))?;
-        (found == sender && nonce < next_nonce).then_some(Tombstone { sender, nonce, hash, price })
+        self.first_from(sender, 0).filter(|first| first.nonce < next_nonce)
     }
 
     /// The most that a sender with this nonce may keep before version 3.
@@ -252,38 +293,32 @@ impl Tombstones {
 
     /// The one of `sender`'s with the lowest price.
     pub fn cheapest(&self, sender: Address) -> Option<Tombstone> {
-        let &(found, price, nonce, hash) = self.by_price.get_next(&(sender, 0, 0, B256::ZERO))?;
-        (found == sender).then_some(Tombstone { sender, nonce, hash, price })
+        Some(whole(sender, self.sender(sender)?.own.cheapest()?))
     }
 
     pub fn len(&self) -> usize {
-        self.by_nonce.len()
+        self.len
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = Tombstone> {
-        let all = self.by_nonce.iter();
-        all.map(|(&(sender, nonce, hash), &price)| Tombstone { sender, nonce, hash, price })
-    }
-
-    /// The edits that turn the floors and standings of `base` into these, in order of address.
-    pub fn sender_edits(&self, base: &Self) -> Vec<Edit> {
-        let is_marked = |(_, it): &(&Address, &Sender)| {
-            it.floor.is_some() || it.standing != Standing::default()
-        };
-        let marked = self.senders.iter().chain(&base.senders).filter(is_marked);
-        let edits = BTreeSet::from_iter(marked.map(|(at, _)| *at)).into_iter().flat_map(|at| {
-            let (floor, standing) = (self.floor(at), self.standing(at));
-            [
-                (floor != base.floor(at)).then_some(Edit::PriceFloor(at, floor)),
-                (standing != base.standing(at)).then_some(Edit::Standing(at, standing)),
-            ]
-        });
-        edits.flatten().collect()
+    /// The edits that build it: floors and standings, and then tombstones, each in order of address.
+    pub fn edits(&self) -> impl Iterator<Item = Edit> {
+        let senders = || self.senders.iter().map(|(key, it)| (Address::from(*key), &*it.0));
+        let marks = senders().flat_map(|(at, it)| mark_edits(at, &Sender::default(), it));
+        let all = senders().flat_map(|(at, it)| it.own.iter().map(move |entry| whole(at, entry)));
+        marks.chain(all.map(Edit::AddTombstone))
     }
 
     pub fn digest(&self) -> B256 {
         blake3::hash(self.sum.0.map(u16::to_le_bytes).as_flattened()).as_bytes().into()
     }
+}
+
+/// The edits that turn one sender's floor and standing from `old` into `new`.
+fn mark_edits(at: Address, old: &Sender, new: &Sender) -> impl Iterator<Item = Edit> + use<> {
+    let floor = (new.floor != old.floor).then_some(Edit::PriceFloor(at, new.floor));
+    floor
+        .into_iter()
+        .chain((new.standing != old.standing).then_some(Edit::Standing(at, new.standing)))
 }
 
 /// LtHash16: the hash of a set is the sum of its members' hashes, each taken as 1,024 numbers of
@@ -319,6 +354,47 @@ impl std::fmt::Debug for LatticeHash {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Three senders, of which the first outgrows its list, gain and lose tombstones at random.
+    #[test]
+    fn every_answer_and_every_diff_is_that_of_a_plain_list() {
+        let key = |it: &Tombstone| (it.sender, it.nonce, it.hash);
+        let (mut all, mut list) = (Tombstones::default(), Vec::<Tombstone>::new());
+        let mut base = all.clone();
+        for draw in (0..3_000_u64).map(|it| alloy_primitives::keccak256(it.to_be_bytes())) {
+            let sender = Address::repeat_byte([0x80, 0x80, 1, 0xff][usize::from(draw[0] % 4)]);
+            let nonce = u64::from(draw[1] % if sender[0] == 0x80 { 60 } else { 2 });
+            let hash = TxHash::with_last_byte(draw[2] % 2);
+            let tombstone = Tombstone { sender, nonce, hash, price: (draw[3] % 5).into() };
+            match list.binary_search_by_key(&key(&tombstone), key) {
+                Ok(at) => all.remove(list.remove(at)),
+                Err(at) => (all.insert(tombstone), list.insert(at, tombstone)).0,
+            }
+            let own = || list.iter().copied().filter(|it| it.sender == sender);
+            let at_nonce = own().filter(|it| it.nonce == nonce).count();
+            assert_eq!((all.len(), all.count(sender) as usize), (list.len(), own().count()));
+            assert_eq!(all.has(sender, nonce, hash), list.contains(&tombstone));
+            assert_eq!(
+                (all.count_at(sender, nonce), all.has_nonce(sender, nonce)),
+                (at_nonce, at_nonce > 0)
+            );
+            assert_eq!(all.cheapest(sender), own().min_by_key(|it| it.price));
+            assert_eq!(all.first_spent(sender, nonce), own().find(|it| it.nonce < nonce));
+            if draw[4] % 16 == 0 {
+                for edit in all.edits_from(&base) {
+                    match edit {
+                        Edit::AddTombstone(it) => base.insert(it),
+                        Edit::RemoveTombstone(it) => base.remove(it),
+                        other => panic!("{other:?}"),
+                    }
+                }
+                let listed = |edit| if let Edit::AddTombstone(it) = edit { Some(it) } else { None };
+                assert_eq!(Vec::from_iter(base.edits().filter_map(listed)), list);
+                assert_eq!(base.digest(), all.digest());
+                base = all.clone();
+            }
+        }
+    }
 
     #[test]
     fn senders_that_overfill_one_cell_are_all_found_until_they_go() {
