@@ -26,7 +26,7 @@ use self::{
     shedding::{Shedding, Weight},
 };
 pub use self::{
-    resends::{Called, Resends},
+    resends::{Called, Full, Resends},
     shedding::FAR_SMALLER,
     window::{Fill, Window},
 };
@@ -126,6 +126,18 @@ impl Gate {
         state.offered.add(units, now);
         caller.usages().iter().for_each(|usage| usage.add_writes(units, now));
         Visit { gate: self, caller, units, until: now + state.shape.patience }
+    }
+
+    /// Whether work would get in at once. `room_ahead` is as for [`Visit::enter`].
+    pub fn has_spare_room(&self, room_ahead: usize) -> bool {
+        let state = &mut *self.state.lock();
+        let is_open = state.waiting == 0 && state.inside() < state.shape.capacity / 2;
+        is_open && state.room(room_ahead, Instant::now()) > 0
+    }
+
+    /// About how long work takes that gets in while the gate is shedding.
+    pub fn time_inside(&self) -> Duration {
+        self.state.lock().allowance(true, Instant::now())
     }
 
     /// The work now goes elsewhere, so its earlier [services](Ticket::note_service) say nothing of the distance.
@@ -282,11 +294,15 @@ impl State {
     /// How the gate's own queue stands.
     fn fill(&mut self, now: Instant) -> Fill {
         let is_shedding = self.shedding.goes_on(now);
-        let delay = self.shape.delay / if is_shedding { 2 } else { 1 };
+        self.window.fill(self.allowance(is_shedding, now), is_shedding, now)
+    }
+
+    /// How long work may hold its ticket.
+    fn allowance(&self, is_shedding: bool, now: Instant) -> Duration {
         let [units, waited_for] = self.services.map(|it| it.per_s(now));
         // Work that just misses one trip to a distant site waits for the next.
         let services = (waited_for / units).max(1.0) + 1.0;
-        self.window.fill(delay + self.service().mul_f64(services), is_shedding, now)
+        self.shape.delay / if is_shedding { 2 } else { 1 } + self.service().mul_f64(services)
     }
 }
 

@@ -24,7 +24,7 @@ mod usage;
 pub use budget::{Budget, Busy, Permit, Reserve, Shape};
 pub use caller::{Caller, Client};
 pub use gate::{
-    Called, FAR_SMALLER, Fill, Gate, GateShape, Resends, TOGETHER, Ticket, Visit, Window,
+    Called, FAR_SMALLER, Fill, Full, Gate, GateShape, Resends, TOGETHER, Ticket, Visit, Window,
 };
 pub use listener::serve;
 pub use recent::Recent;

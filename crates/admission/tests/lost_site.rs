@@ -13,7 +13,7 @@ use std::{
 
 use alloy_primitives::B256;
 use futures::{StreamExt, channel::mpsc};
-use kestrel_admission::{Caller, Gate, GateShape, Resends, SHEDDING_LASTS, TOGETHER, Window};
+use kestrel_admission::{Caller, Full, Gate, GateShape, Resends, SHEDDING_LASTS, TOGETHER, Window};
 use kestrel_virtual_time as _;
 use tokio::{
     task::{LocalSet, spawn_local},
@@ -51,6 +51,10 @@ struct Loss {
     append_s: [f64; 2],
     /// The wallets' sends leave at each step, or only once there are this many.
     least_batch: usize,
+    /// Whether the log also stands still for 0.5 s in each 0.7 s, for the first 10 s.
+    has_slow_disk: bool,
+    /// Among how many nodes a send moves when it is sent again.
+    nodes_in_turn: usize,
 }
 
 /// A send's hash, and when its wallet first sent it.
@@ -115,7 +119,10 @@ impl Node {
             true => now_s + near_s * jitter,
             false => now_s.max(LOST_AT_S + pause_s) + far_s * jitter,
         };
-        self.until(done_s).await;
+        let since_s = done_s - LOST_AT_S;
+        let is_stuck =
+            self.loss.has_slow_disk && (0.0..10.0).contains(&since_s) && since_s % 0.7 < 0.5;
+        self.until(if is_stuck { done_s + 0.5 - since_s % 0.7 } else { done_s }).await;
         if now_s < LOST_AT_S + pause_s && done_s > LOST_AT_S + pause_s {
             self.gate.forget_distance();
         }
@@ -183,18 +190,31 @@ impl Node {
         outcome.longest_wait_s = waits.fold(outcome.longest_wait_s, f64::max);
     }
 
-    async fn request(self: Rc<Self>, sends: Vec<Send>) {
-        let (client, hashes) = (self.caller.client, Vec::from_iter(sends.iter().map(|it| it.0)));
+    /// Requests go to the nodes in turn. This one stands for them all, so each knows a send by another hash.
+    async fn request(self: Rc<Self>, sends: Vec<Send>, turn: usize) {
+        let node = B256::right_padding_from(&[0, 0, 0, 0, (turn % self.loss.nodes_in_turn) as u8]);
+        let (client, hashes) =
+            (self.caller.client, Vec::from_iter(sends.iter().map(|it| it.0 ^ node)));
         let has_line = self.resends.has_line(client);
-        let called = if has_line { self.resends.call(client, &hashes).count } else { sends.len() };
+        let has_room = self.gate.has_spare_room(self.room_ahead());
+        let call = || self.resends.call(client, &hashes, has_room).count;
+        let called = if has_line { call() } else { sends.len() };
         let taken = self.send(&sends[..called]).await;
         if taken == sends.len() {
             return;
         }
-        self.resends.note_shed(client, &hashes[taken..], has_line && taken < called);
+        self.resends.note_shed(
+            client,
+            &hashes[taken..],
+            (has_line && taken < called).then_some(Full::Gate),
+        );
         let outcome = &mut *self.outcome.borrow_mut();
         (outcome.shed, outcome.last_shed_s) = (outcome.shed + sends.len() - taken, self.now_s());
-        let slow_s = if sends.len() - called > GROUP { SLOW_ANSWER_S } else { 0.0 };
+        let slow_s = match has_line {
+            true if sends.len() - called > GROUP => SLOW_ANSWER_S,
+            true => 0.0,
+            false => self.gate.time_inside().as_secs_f64(),
+        };
         let due = ((self.now_s() + slow_s + RESEND_AFTER_S) / STEP_S) as usize;
         self.to_resend.borrow_mut().entry(due).or_default().extend(&sends[taken..]);
     }
@@ -216,6 +236,7 @@ async fn play(loss: Loss) -> Outcome {
     let mut hashes = (0_u64..).map(|number| B256::right_padding_from(&number.to_le_bytes()));
     let (mut moving, mut gathering) = (Vec::new(), [Vec::new(), Vec::new()]);
     let load = async {
+        let mut turn = 0;
         for step in 0..(END_S / STEP_S) as usize {
             sleep(Duration::from_secs_f64(STEP_S)).await;
             node.execute();
@@ -239,7 +260,8 @@ async fn play(loss: Loss) -> Outcome {
                     for batch in
                         take(&mut gathering[list]).chunks(loss.least_batch.max(USUAL_BATCH))
                     {
-                        spawn_local(node.clone().request(batch.to_vec()));
+                        turn += 1;
+                        spawn_local(node.clone().request(batch.to_vec(), turn));
                     }
                 }
             }
@@ -258,6 +280,8 @@ fn losses(pause_s: f64, headroom: f64, least_batch: usize) -> impl Iterator<Item
             pause_s,
             append_s,
             least_batch,
+            has_slow_disk: false,
+            nodes_in_turn: 1,
         })
     })
 }
@@ -298,5 +322,23 @@ async fn batches_that_are_larger_than_the_window_do_not_keep_the_gate_shedding()
     for loss in losses(5.0, 2.0, 10_000) {
         let outcome = play(loss).await;
         assert!(outcome.last_shed_s < LOST_AT_S + 30.0, "{outcome:?} after {loss:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_shed_while_the_logs_disk_stalls_again_and_again() {
+    for loss in [0.0, 2.0].into_iter().flat_map(|pause_s| losses(pause_s, 1.2, 1)) {
+        let loss = Loss { has_slow_disk: true, append_s: [0.01; 2], ..loss };
+        let outcome = play(loss).await;
+        assert_eq!(outcome.shed, 0, "{outcome:?} after {loss:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_gate_is_not_left_idle_though_each_node_takes_most_resends_for_new() {
+    for loss in losses(5.0, 1.15, 1) {
+        let loss = Loss { nodes_in_turn: 4, ..loss };
+        let (outcome, drained_s) = (play(loss).await, 5.0 + 5.0 / 0.15);
+        assert!(outcome.last_shed_s < LOST_AT_S + drained_s + 2.0, "{outcome:?} after {loss:?}");
     }
 }

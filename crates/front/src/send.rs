@@ -50,9 +50,9 @@ const QUEUED_GROUPS: usize = 2 * SENDS.capacity;
 /// How long a send waits for a node that has heard of a recovery from a peer, just before its own
 /// feed brings it. Stock wallets do not repeat a send that is in doubt.
 const FOLLOWING_TIME: Duration = Duration::from_secs(2);
-/// A node that fails `/ready` turns a send away no sooner than this, so that whoever prefers the quickest
-/// node does not choose it.
-const UNREADY_ANSWER_TIME: Duration = Duration::from_secs(1);
+/// Whoever prefers the quickest node must not choose one for turning sends away. So a node sheds no sooner
+/// than it would accept, up to this. One that fails `/ready` takes all of it.
+const LONGEST_TURNING_AWAY: Duration = Duration::from_secs(1);
 const CROWDED: &str = "too many sends are waiting";
 
 pub struct Admission {
@@ -98,15 +98,16 @@ impl Admission {
         } else {
             all_in_doubt(&raws)
         };
-        // Its own queues say nothing about the chain's room, and waiting at this node would not help.
-        let is_shed = |it: &Result<TxHash>| matches!(it, Err(Error::Overloaded(..)));
-        if answers.iter().any(is_shed) && !self.health.is_in_service() {
-            for answer in &mut answers {
-                if let Err(Error::Overloaded(hash, _)) = *answer {
-                    *answer = Err(Error::CutOff(hash));
-                }
+        let mut least_time = Duration::ZERO;
+        if answers.iter().any(|it| matches!(it, Err(Error::Overloaded(..)))) {
+            // Its own queues say nothing about the chain's room, and waiting at this node would not help.
+            if !self.health.is_in_service() {
+                answers.iter_mut().for_each(send_elsewhere);
+                least_time = LONGEST_TURNING_AWAY;
+            } else if !self.resends.has_line(request.client) {
+                // A line sets its own pace, since its oldest sends must come back soonest.
+                least_time = self.gate.time_inside().min(LONGEST_TURNING_AWAY);
             }
-            sleep_until((arrived + UNREADY_ANSWER_TIME).into()).await;
         }
         count_failures(&answers);
         // A wallet sends alone. It is far better turned away before it has signed.
@@ -115,6 +116,9 @@ impl Admission {
         }
         let pacing = self.pace.wait_after(request, &answers, raws.iter().map(|raw| raw.len()));
         timeout_at((arrived + SEND_TIME).into(), pacing).await.ok();
+        if arrived.elapsed() < least_time {
+            sleep_until((arrived + least_time).into()).await;
+        }
         answers
     }
 
@@ -198,6 +202,12 @@ impl Admission {
         });
         // Each wave costs a trip to the log, so the groups that got in together stay together.
         batch.decide(in_turn.buffered(QUEUED_GROUPS).chunks(TOGETHER).boxed()).await
+    }
+}
+
+fn send_elsewhere(answer: &mut Result<TxHash>) {
+    if let Err(Error::Overloaded(hash, _)) = *answer {
+        *answer = Err(Error::CutOff(hash));
     }
 }
 

@@ -4,7 +4,7 @@
 //! part of it, and nearly all of that stands behind a missing nonce. The senders are not known before
 //! their signatures are checked, but wallets send in the order of their nonces. So such a client gets a
 //! line: the sends that were first shed before its *bar* go on to the gate, and the bar moves while the
-//! gate takes those. A send may count on the earlier ones of its batch, so it takes them along.
+//! gate takes those, or has room to spare. A send may count on the earlier ones of its batch, so it takes them along.
 //! A line orders one client's own sends, and gains it nothing over others.
 //! `journal/resends-in-line.md` has the figures.
 
@@ -29,6 +29,12 @@ const SLACK: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(250);
 /// Then it moves this many times as fast as time, and that doubles each second, so it skips any lull.
 const FIRST_SPEED: f64 = 2.0;
+/// A send that counts as new may be an old one, which another node has shed or this one has forgotten. If most
+/// are, the bar orders little and only leaves the gate idle. So each that waits while the gate has room to spare
+/// moves the bar on by this much more.
+const PULL: Duration = Duration::from_micros(100);
+/// That also lets newer sends compete with the oldest, so those have this long at first.
+const UNPULLED: Duration = Duration::from_secs(10);
 /// At least so many sends are remembered, in up to 70 MiB. One that is not counts as new.
 const KEPT_SENDS: usize = 1 << 19;
 const KEPT_LINES: usize = 4_096;
@@ -51,6 +57,15 @@ struct Line {
     shed_again: Rate,
     /// Where the bar stood, and when it moves on from there.
     bar: (f64, f64),
+    /// From when the gate's spare room [pulls](PULL) the bar.
+    pulled_from_s: f64,
+}
+
+/// Where the sends that a line had called found no room.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Full {
+    Gate,
+    Ahead,
 }
 
 /// What a line makes of a request.
@@ -81,20 +96,23 @@ impl Resends {
     }
 
     /// For a client that [has a line](Self::has_line).
-    pub fn call(&self, client: Client, hashes: &[B256]) -> Called {
+    pub fn call(&self, client: Client, hashes: &[B256], has_spare_room: bool) -> Called {
         let (keys, now_s) = (self.keys_of(client, hashes), self.began.elapsed().as_secs_f64());
-        let state = self.state.lock();
-        let bar = state.lines.get(&client).map_or(now_s, |line| line.bar_at(now_s));
-        let bar = bar + SLACK.as_secs_f64();
-        let firsts = Vec::from_iter(keys.iter().map(|key| state.first_shed.get(key)));
-        Called {
-            count: firsts.iter().rposition(|it| it.unwrap_or(now_s) <= bar).map_or(0, |at| at + 1),
-            has_resend: firsts.iter().flatten().any(|first| *first <= bar),
+        let State { first_shed, lines } = &mut *self.state.lock();
+        let mut line = lines.get(&client).unwrap_or_default();
+        let bar = line.bar_at(now_s) + SLACK.as_secs_f64();
+        let firsts = Vec::from_iter(keys.iter().map(|key| first_shed.get(key)));
+        let count = firsts.iter().rposition(|it| it.unwrap_or(now_s) <= bar).map_or(0, |at| at + 1);
+        if count < hashes.len() && has_spare_room && now_s >= line.pulled_from_s {
+            let unknown = firsts[count..].iter().filter(|it| it.is_none()).count();
+            line.bar.0 += PULL.as_secs_f64() * unknown as f64;
+            lines.insert(client, line);
         }
+        Called { count, has_resend: firsts.iter().flatten().any(|first| *first <= bar) }
     }
 
-    /// Takes the sends of a request that were shed. `was_called` if one had passed the line, and found no room.
-    pub fn note_shed(&self, client: Client, hashes: &[B256], was_called: bool) {
+    /// Takes the sends of a request that were shed. `full` if one had passed the line, and found no room.
+    pub fn note_shed(&self, client: Client, hashes: &[B256], full: Option<Full>) {
         let (keys, now) = (self.keys_of(client, hashes), Instant::now());
         let (State { first_shed, lines }, now_s) =
             (&mut *self.state.lock(), (now - self.began).as_secs_f64());
@@ -104,15 +122,19 @@ impl Resends {
             let first = first_shed.get_or_insert_with(key, || (is_resent = false, now_s).1);
             (resent, oldest) = (resent + usize::from(is_resent), oldest.min(first));
         }
-        if resent == 0 && !was_called {
+        if resent == 0 && full.is_none() {
             return;
         }
         let mut line = lines.get(&client).unwrap_or_default();
         let bar = line.bar_at(now_s);
         if !line.is_in_use(now) {
-            line.bar = (oldest, now_s);
-        } else if was_called {
+            (line.bar, line.pulled_from_s) = ((oldest, now_s), now_s + UNPULLED.as_secs_f64());
+        } else if let Some(full) = full {
             line.bar = (bar, now_s + PAUSE.as_secs_f64());
+            if full == Full::Ahead {
+                // The gate's spare room is of no use then.
+                line.pulled_from_s = line.pulled_from_s.max(line.bar.1);
+            }
         }
         line.shed_again.add(resent, now);
         lines.insert(client, line);
@@ -168,11 +190,15 @@ mod tests {
             let mut room = if step < outage_s * STEPS_PER_S { 0 } else { 2 * NEW_PER_STEP };
             requests.retain(|(hashes, number)| {
                 let has_line = resends.has_line(client);
-                let is_called = !has_line || resends.call(client, hashes).count > 0;
+                let is_called = !has_line || resends.call(client, hashes, room > 0).count > 0;
                 if is_called && room > 0 {
                     (room, taken[*number]) = (room - 1, Some(step));
                 } else {
-                    resends.note_shed(client, hashes, has_line && is_called);
+                    resends.note_shed(
+                        client,
+                        hashes,
+                        (has_line && is_called).then_some(Full::Gate),
+                    );
                 }
                 taken[*number].is_none()
             });
@@ -200,13 +226,13 @@ mod tests {
     async fn only_many_resends_make_a_line_and_only_for_their_own_client() {
         let (resends, own, other) = (Resends::default(), Client::Unknown, Client::Token([1; 32]));
         let hashes = Vec::from_iter((0..10_000).map(hash));
-        [own, other].into_iter().for_each(|client| resends.note_shed(client, &hashes, false));
-        resends.note_shed(own, &hashes[..100], false);
+        [own, other].into_iter().for_each(|client| resends.note_shed(client, &hashes, None));
+        resends.note_shed(own, &hashes[..100], None);
         assert!(!resends.has_line(own) && !resends.has_line(other));
         sleep(SLACK + STEP).await;
-        resends.note_shed(own, &hashes, false);
+        resends.note_shed(own, &hashes, None);
         assert!(resends.has_line(own) && !resends.has_line(other));
-        assert_eq!(resends.call(own, &[10_000, 0, 10_001].map(hash)).count, 2);
+        assert_eq!(resends.call(own, &[10_000, 0, 10_001].map(hash), false).count, 2);
         sleep(Duration::from_secs(5)).await;
         assert!(!resends.has_line(own));
     }

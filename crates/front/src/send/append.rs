@@ -141,6 +141,8 @@ impl Appender {
         let (tickets, started) = (Arc::new(tickets), Instant::now());
         let replies = self.groups.submit_holding(requests, tickets.clone()).await;
         tickets.iter().for_each(|ticket| ticket.note_service(started.elapsed(), appends));
+        // The sends are in the log, so a slow search of it must not close the gate.
+        drop(tickets);
         let mut searches = Vec::new();
         for (case, (verdict, searched_from)) in passing.into_iter().zip(replies.unwrap_or_default())
         {

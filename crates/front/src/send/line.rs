@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use alloy_primitives::Bytes;
-use kestrel_admission::{Called, Request};
+use kestrel_admission::{Called, Full, Request};
 use kestrel_crypto::keccak_each;
 use kestrel_protocol::TxHash;
 use kestrel_rpc_types::{
@@ -12,7 +12,7 @@ use kestrel_rpc_types::{
 };
 use tokio::time::sleep_until;
 
-use super::{Admission, is_crowded, units_of};
+use super::{Admission, CROWDED, is_crowded, units_of};
 
 const IN_LINE: &str = "this client's older sends must come first";
 /// Shedding a large backlog once a second can take most of a core. So a request with over a group of sends
@@ -42,7 +42,7 @@ impl Admission {
         }
         let answers = self.send_in_groups(request, raws, arrived, Gaps::Unknown).await;
         if let shed @ [_, ..] = &shed_among(&answers)[..] {
-            self.resends.note_shed(request.client, shed, false);
+            self.resends.note_shed(request.client, shed, None);
         }
         answers
     }
@@ -54,7 +54,8 @@ impl Admission {
         arrived: Instant,
     ) -> Vec<Result<TxHash>> {
         let hashes = keccak_each(raws);
-        let Called { count, has_resend } = self.resends.call(request.client, &hashes);
+        let has_room = self.backend.room().is_ok_and(|ahead| self.gate.has_spare_room(ahead));
+        let Called { count, has_resend } = self.resends.call(request.client, &hashes, has_room);
         let gaps = match (has_resend, count < raws.len()) {
             (true, _) => Gaps::Closing,
             (false, true) => Gaps::Lasting,
@@ -63,16 +64,16 @@ impl Admission {
         // Another user at the client's address does not wait in its line.
         let count = if is_crowded(request, raws) { count } else { raws.len() };
         let mut answers = self.send_in_groups(request, &raws[..count], arrived, gaps).await;
-        let is_full = answers.iter().any(found_no_room);
+        let full = answers.iter().find_map(what_was_full);
         let waits = |hash: &TxHash| Err(Error::Overloaded(*hash, Shed::NoRoom(IN_LINE.into())));
         answers.extend(hashes[count..].iter().map(waits));
         if let shed @ [_, ..] = &shed_among(&answers)[..] {
-            self.resends.note_shed(request.client, shed, is_full);
+            self.resends.note_shed(request.client, shed, full);
         }
         if raws.len() - count > GROUP {
             sleep_until((arrived + SLOW_ANSWER).into()).await;
         }
-        if is_full || count < raws.len() {
+        if full.is_some() || count < raws.len() {
             request.note_shed(units_of(raws));
         }
         answers
@@ -81,8 +82,9 @@ impl Admission {
 
 /// Other sends are shed only because their caller is crowded. If those stopped its line, or kept it
 /// crowded, one that has to be rejected would do so for good.
-fn found_no_room(answer: &Result<TxHash>) -> bool {
-    matches!(answer, Err(Error::Overloaded(_, Shed::NoRoom(_))))
+fn what_was_full(answer: &Result<TxHash>) -> Option<Full> {
+    let Err(Error::Overloaded(_, Shed::NoRoom(why))) = answer else { return None };
+    Some(if why == CROWDED { Full::Gate } else { Full::Ahead })
 }
 
 fn shed_among(answers: &[Result<TxHash>]) -> Vec<TxHash> {

@@ -9,6 +9,7 @@ use futures::future::join_all;
 use kestrel_admission::SHEDDING_LASTS;
 use kestrel_chain::{Tx, testing};
 use kestrel_protocol::log::SignedTx;
+use kestrel_rpc_types::limits::SENDS;
 use serde_json::{Value, json};
 
 use crate::world::{
@@ -365,4 +366,15 @@ async fn a_node_that_is_catching_up_neither_says_that_it_is_overloaded_nor_answe
         message.ends_with("to another node")
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_sheds_no_sooner_than_it_would_accept() {
+    let (world, rpc) = World::start().await;
+    world.stores().backlog_is_full = true;
+    let tx = bob().pay(0, PAYEE, 1);
+    for _ in 0..3 {
+        let asked_at = Instant::now();
+        assert!(rpc.try_send(&tx).await.is_err() && asked_at.elapsed() >= SENDS.delay / 2);
+    }
 }

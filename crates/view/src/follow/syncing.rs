@@ -20,21 +20,27 @@ use crate::{
 };
 
 /// A node that has not run for this long has been away.
-const LONG_PAUSE: Duration = Duration::from_secs(3);
+const LONG_PAUSE: Duration = Duration::from_secs(8);
+/// A node that returns must also execute the log to within this, since the head is a whole proof older.
+const RETURNING_LAG: Duration = Duration::from_secs(1);
 
 /// A node that was cut off or frozen hears of commits late, so it gets no time to reach them.
 #[derive(Default)]
 struct Absence {
-    is_returning: bool,
+    /// When it was last away, until it has been level with both groups.
+    away_at: Option<Instant>,
     looked_at: Option<Instant>,
 }
 
 impl Absence {
-    /// Whether the node has yet to be level with Harrowgate since it was last away.
     fn is_returning(&mut self, is_isolated: bool, is_level: bool, now: Instant) -> bool {
         let was_frozen = self.looked_at.replace(now).is_some_and(|at| now - at > LONG_PAUSE);
-        self.is_returning = is_isolated || was_frozen || (self.is_returning && !is_level);
-        self.is_returning
+        if is_isolated || was_frozen {
+            self.away_at = Some(now);
+        }
+        // Its lag counts only from when it hears the log again.
+        self.away_at.take_if(|at| is_level && now - *at > 3 * RETURNING_LAG);
+        self.away_at.is_some()
     }
 }
 
@@ -54,10 +60,11 @@ pub async fn watch(
         let (head, heard) = (blocks.head_number(), feed.number());
         let highest = highest_committed(sync).unwrap_or(u64::MAX).max(heard);
         let (awaited, is_isolated) = (highest.min(head + 1).max(heard), health.is_isolated());
-        let is_level = awaited <= head && sync.hears_harrowgate();
-        let is_returning = absence.is_returning(is_isolated, is_level, Instant::now());
+        let now = Instant::now();
         // Any node lacks the newest block for a moment.
-        let is_behind = health.note_heads(head, awaited) || (is_returning && highest > head + 1);
+        let lags = highest > head + 1 || sync.progress.lag(now) > RETURNING_LAG;
+        let is_returning = absence.is_returning(is_isolated, !lags && sync.hears_harrowgate(), now);
+        let is_behind = health.note_heads(head, awaited) || (is_returning && lags);
         health.set_ready(!is_behind);
         sync.readiness.get_or_init(|| health.clone());
         load.is_disk_stuck.store(health.is_disk_stuck(), Ordering::Relaxed);
@@ -101,17 +108,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_node_that_was_cut_off_or_frozen_is_returning_until_it_is_level_with_harrowgate() {
+    fn a_node_that_was_cut_off_or_frozen_is_returning_until_it_is_level_with_both_groups() {
         let (mut absence, start) = (Absence::default(), Instant::now());
         for (second, is_isolated, is_level, expected) in [
             (0, false, false, false),
             (1, true, true, true),
-            (2, false, false, true),
-            (3, false, true, false),
-            (4, false, false, false),
-            (14, false, true, true),
-            (15, false, false, true),
-            (16, false, true, false),
+            (2, false, true, true),
+            (5, false, false, true),
+            (6, false, true, false),
+            (7, false, false, false),
+            (17, false, true, true),
+            (21, false, false, true),
+            (22, false, true, false),
         ] {
             let now = start + Duration::from_secs(second);
             assert_eq!(absence.is_returning(is_isolated, is_level, now), expected, "{second} s");
