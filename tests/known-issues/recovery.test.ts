@@ -49,7 +49,7 @@ knownIssues("recovery", {
     assert.ok(!sides.every(Boolean), "both the originals and the copies acknowledged a transfer");
   },
 
-  async "status does not ask to finish a forced recovery that the group has outrun"(t) {
+  async "an order to force ends although the group ran only while its replica was stopped"(t) {
     const chain = await startChain(t, { ledgers: "3" });
     const [chosen, ...others] = chain.nodes("ledger");
     await chain.pay(wallet(0));
@@ -59,18 +59,13 @@ knownIssues("recovery", {
     chain.start(others);
     await ready(others);
     const { blockNumber } = await chain.pay(wallet(1));
-    chain.start([chosen]);
-    await sleep(8000);
-    const { isOk, said } = await chain.command("status");
-    if (!isOk || !said.includes("empty data folders")) return;
-
     await kill(others);
     wipe(others);
-    chain.start(others);
+    chain.start([chosen, ...others]);
     const followers = chain.nodes("rpc", "builder", "verifier");
     const isUndone = () => followers.some((node) => existsSync(join(node.dataDir, "alarm.json")));
     for (let second = 0; second < 30 && !isUndone(); second++) await sleep(1000);
-    assert.ok(!isUndone(), `its advice undid the final block ${Number(blockNumber)}`);
+    assert.ok(!isUndone(), `the order undid the final block ${Number(blockNumber)}`);
   },
 
   async "reopen names the last block that it knows of before it takes the operator's word"(t) {

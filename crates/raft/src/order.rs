@@ -3,19 +3,23 @@
 //! That is a restore of one group whose source is this folder, and it follows the same rule: it starts
 //! only beside replicas that are empty. The operator gives another disk up by moving it aside. So no
 //! disk is overwritten, and of two orders neither prevails. A replica that waits has changed nothing.
+//!
+//! The operator gave up what the others held at the time. One that runs with its data may have taken more
+//! since, so the first sight of that ends the order for good.
 
 use std::time::Duration;
 
 use futures::future::join_all;
 use itertools::Itertools;
-use kestrel_net::{kernels_boot_id, unix_ms};
+use kestrel_net::{CallError, kernels_boot_id, unix_ms};
 use kestrel_node::Node;
 use kestrel_protocol::{Role, call};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Fatal, clock::uptime_ms, evidence::DiskState, forced, wire::client::CALL_LIMIT, witness,
+    Fatal, clock::uptime_ms, evidence::DiskState, forced, store::folder::Folder,
+    wire::client::CALL_LIMIT, witness,
 };
 
 /// An order that was forgotten must not take effect when the other disks are lost, weeks later.
@@ -41,6 +45,9 @@ pub struct Moment {
 }
 
 impl Moment {
+    /// That of an order which has been ended. Any release takes it for one that is too old.
+    const VOID: Self = Self { unix_ms: 0, uptime_ms: 0, boot: 0 };
+
     pub fn now() -> Self {
         let boot = crc32fast::hash(kernels_boot_id().unwrap_or_default().as_bytes());
         Self { unix_ms: unix_ms(), uptime_ms: uptime_ms(), boot }
@@ -63,7 +70,7 @@ call!(Hold => Held, "/raft/Hold", &[Role::Log, Role::Ledger]);
 pub struct Release;
 call!(Release => (), "/raft/Release", &[Role::Log, Role::Ledger]);
 
-/// This release answers only if it is empty.
+/// This release answers only if it is empty, and otherwise fails with [`CallError::Invalid`].
 #[derive(Default, Serialize, Deserialize)]
 pub struct Held {
     disk: DiskState,
@@ -91,25 +98,33 @@ pub struct Founders {
 
 /// Waits until an order that was given then may be carried out. The recovery's number is then beyond
 /// any in sight.
-pub async fn until_due(node: &Node, given: Moment) -> Result<Founders, Fatal> {
-    until_the_others_are_empty(node, given).await;
+pub async fn until_due(node: &Node, folder: &Folder, given: Moment) -> Result<Founders, Fatal> {
+    until_the_others_are_empty(node, folder, given).await?;
     let witnessed_s = witness::ask(node).await;
     // That may have taken long.
-    let founders = until_the_others_are_empty(node, given).await;
+    let founders = until_the_others_are_empty(node, folder, given).await?;
     forced::outnumber(&node.data_dir, witnessed_s.max(forced::unix_s(founders.term)))?;
     Ok(founders)
 }
 
-async fn until_the_others_are_empty(node: &Node, given: Moment) -> Founders {
+async fn until_the_others_are_empty(
+    node: &Node,
+    folder: &Folder,
+    mut given: Moment,
+) -> Result<Founders, Fatal> {
     let (started, mut reported) = (Instant::now(), String::new());
-    loop {
+    while given != Moment::VOID {
         let listed =
             Vec::from_iter(node.net.topology().of_role(node.role).map(|it| it.name.clone()));
         let others = listed.iter().filter(|name| **name != node.name);
         let ask = async |name: &String| node.net.peer(name).call(&Hold, CALL_LIMIT).await;
-        let answers = join_all(Vec::from_iter(others.clone().map(ask))).await.into_iter();
-        let terms =
-            Vec::from_iter(answers.map(|it| it.ok().filter(|it| it.index == 0).map(|it| it.term)));
+        let answers = join_all(Vec::from_iter(others.clone().map(ask))).await;
+        if answers.iter().any(shows_data) {
+            given = Moment::VOID;
+            folder.set_order(Some(Order::Given(given)))?;
+            continue;
+        }
+        let terms = Vec::from_iter(answers.into_iter().map(|it| it.ok().map(|it| it.term)));
         let awaited =
             others.clone().zip(&terms).filter(|it| it.1.is_none()).map(|it| it.0).join(", ");
         let awaited = match awaited {
@@ -119,9 +134,16 @@ async fn until_the_others_are_empty(node: &Node, given: Moment) -> Founders {
             names if names.is_empty() => {
                 report_wait(node, None);
                 let voters = others.chain([&node.name]).cloned().collect();
-                return Founders { voters, term: terms.into_iter().flatten().fold(0, u64::max) };
+                return Ok(Founders {
+                    voters,
+                    term: terms.into_iter().flatten().fold(0, u64::max),
+                });
             }
-            names => format!("{names} to run on empty data folders"),
+            names => format!(
+                "{names} to run on empty data folders. That gives up all that only they hold, so if \
+                 the group has run since the order, move the folder of {} aside instead",
+                node.name
+            ),
         };
         if started.elapsed() > REPORT_AFTER && awaited != reported {
             report_wait(node, Some(&awaited));
@@ -129,6 +151,18 @@ async fn until_the_others_are_empty(node: &Node, given: Moment) -> Founders {
         }
         sleep(ASK_INTERVAL).await;
     }
+    let awaited = format!(
+        "you to call that off, since another replica has run with its own data, and may hold later \
+         final blocks. Start {} on an empty folder, and leave the others' in place. If you do mean to \
+         give theirs up, stop them all and give the order again",
+        node.name
+    );
+    report_wait(node, Some(&awaited));
+    std::future::pending().await
+}
+
+fn shows_data(answer: &Result<Held, CallError>) -> bool {
+    matches!(answer, Ok(Held { index: 1.., .. }) | Err(CallError::Invalid(_)))
 }
 
 /// Says in the log and the status what a forced start is waiting for.

@@ -102,7 +102,7 @@ impl<M: Machine> Replica<M> {
             bootstrap::vote_for_jump(log.clone(), &applier).await?;
         }
         if let Some(Order::Given(moment)) = applier.folder.order()? {
-            let founders = order::until_due(node, moment).await?;
+            let founders = order::until_due(node, &applier.folder, moment).await?;
             bootstrap::by_force(node, log.clone(), &applier, founders).await?;
         } else if applier.folder.is_forced()? {
             let founders = Founders { voters: applier.folder.founders()?, term: 0 };

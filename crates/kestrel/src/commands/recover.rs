@@ -417,7 +417,8 @@ pub async fn stopped_replica(
         println!(
             "Move aside the data folder of every other {role} node, and start them all within an \
              hour. {name} waits until each that the topology lists runs on an empty folder, and then \
-             starts the group anew. To call this off, move {name}'s folder aside instead."
+             starts the group anew. The order ends if one of them runs with its data. To call this \
+             off, move {name}'s folder aside instead."
         );
     } else {
         println!(

@@ -102,7 +102,7 @@ pub fn serve<M: Machine>(replica: Replica<M>, node: &Node, copies: Copies) {
         let quorum = &server.replica.0.quorum;
         match quorum.last_synced().max(quorum.last_applied()) {
             None => Ok(Held::nothing(quorum.ballot().map_or(0, |ballot| ballot.term))),
-            Some(_) => Err(stopped("its data folder has not been moved aside")),
+            Some(_) => Err(CallError::Invalid("its data folder has not been moved aside".into())),
         }
     });
     server.handle(|_, _, Release| async { Ok(()) });

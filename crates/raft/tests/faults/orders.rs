@@ -1,5 +1,7 @@
 //! An order for a forced recovery is carried out only beside empty replicas, and only soon.
 
+use std::fs;
+
 use kestrel_faults::{Fault, Syncs};
 use kestrel_raft::admin;
 
@@ -9,6 +11,7 @@ use crate::{
 };
 
 const HAS_ENDED: &str = "bootstrapped the group anew";
+const IS_VOID: &str = "another replica has run with its own data";
 
 fn order(group: &Group, member: usize) {
     admin::force_recovery::<Numbering>(&group.data(member)).unwrap();
@@ -41,9 +44,33 @@ fn call_off(group: &mut Group, member: usize) {
 #[tokio::test]
 async fn an_order_undoes_nothing_while_the_others_keep_their_folders() {
     let mut group = with_an_order_that_lacks_a_write().await;
-    (0..3).for_each(|member| group.start(member));
+    group.start(0);
     until_it_says(&group, 0, "waiting for log-1, log-2 to run on empty data folders").await;
+    (1..3).for_each(|member| group.start(member));
     group.client.put(10, 100).await;
+    call_off(&mut group, 0);
+    group.verify().await;
+}
+
+#[tokio::test]
+async fn an_order_ends_for_good_once_another_replica_runs_with_its_data() {
+    let mut group = with_an_order_that_lacks_a_write().await;
+    (0..3).for_each(|member| group.start(member));
+    group.client.put(10, 100).await;
+    until_it_says(&group, 0, IS_VOID).await;
+
+    // Not even beside empty replicas, and after a restart, does it undo those writes.
+    (0..3).for_each(|member| group.kill(member));
+    let folders = [1, 2].map(|it| (group.data(it), group.data(it).with_extension("aside")));
+    folders.iter().for_each(|(data, aside)| fs::rename(data, aside).unwrap());
+    let said_before = group.output(0).len();
+    (0..3).for_each(|member| group.start(member));
+    let says_so = async || group.output(0)[said_before..].contains(IS_VOID).then_some(());
+    eventually("it to say so again", says_so).await;
+    (1..3).for_each(|member| group.kill(member));
+    (1..3).for_each(|member| group.wipe(member));
+    folders.iter().for_each(|(data, aside)| fs::rename(aside, data).unwrap());
+    (1..3).for_each(|member| group.start(member));
     call_off(&mut group, 0);
     group.verify().await;
 }
