@@ -57,7 +57,7 @@ pub struct Searches {
     /// The moment after which the operator last wanted a search to begin.
     wanted: watch::Sender<Option<Moment>>,
     /// When the last search began, and what it found.
-    found: watch::Sender<Option<(Moment, Findings, Grant)>>,
+    found: watch::Sender<Option<(Moment, Findings, Option<Grant>)>>,
 }
 
 fn is_as_late((review, age_ms): Moment, (wanted_review, wanted_age_ms): Moment) -> bool {
@@ -92,6 +92,11 @@ impl Searches {
         let Some((_, findings, grant)) = found else {
             let problem = "the search of the undone blocks has not ended";
             return Err(CallError::Unavailable(problem.into()));
+        };
+        let Some(grant) = grant else {
+            let problem = "the log was restored or forced in the lost period, and only it can tell \
+                which payments were final; start it, and run this again";
+            return Err(CallError::Invalid(problem.into()));
         };
         let (has_grants, needs_fence) =
             self.replica.read(|ledger, _| (ledger.has(Fork::Grants), ledger.needs_fence(&grant)));
@@ -159,7 +164,7 @@ impl Searches {
         }
     }
 
-    fn publish(&self, began: Moment, findings: Findings, grant: Grant) {
+    fn publish(&self, began: Moment, findings: Findings, grant: Option<Grant>) {
         let before = self.found.send_replace(Some((began, findings.clone(), grant)));
         if before.is_none_or(|((review, _), before, _)| review != began.0 || before != findings) {
             let Findings { listed, gaps, granted, .. } = findings;

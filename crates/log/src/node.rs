@@ -118,7 +118,8 @@ async fn reach(log: Replica<Log>, reader: Arc<Reader>) -> Result<LogReach, CallE
     log.barrier().await?;
     let last = reader.record_before(log.read(|log, _| log.end())).await?;
     let last_ms = last.map_or(0, |record| record.timestamp_ms);
-    Ok(LogReach { last_ms, generation: log.identity().generation, forced_s: log.forced_s() })
+    let (forced_s, forced_before_s) = (log.forced_s(), log.forced_before_s());
+    Ok(LogReach { last_ms, generation: log.identity().generation, forced_s, forced_before_s })
 }
 
 async fn check(

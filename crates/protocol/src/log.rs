@@ -256,6 +256,9 @@ pub struct LogReach {
     pub generation: u64,
     /// As in [`LogChecked`].
     pub forced_s: u64,
+    /// What that was before the last restore or forced start.
+    #[serde(default)]
+    pub forced_before_s: Option<u64>,
 }
 
 /// Streams the log from a position, or from the start of the stored batch that holds it. Served by

@@ -18,7 +18,7 @@ use std::{
 };
 
 use alloy_primitives::B64;
-pub use grant::Commit;
+pub use grant::{Commit, Granted};
 use kestrel_protocol::{
     BlockHash, Position, TxHash,
     ledger::Recovery,
@@ -26,7 +26,7 @@ use kestrel_protocol::{
 };
 
 use crate::{
-    Entry, Expiry, Sealed,
+    Entry, Expiry, Parts, Sealed,
     archived::{self, Object},
     split,
 };
@@ -65,6 +65,8 @@ pub struct Block {
     /// Those of the entries whose hashes are in `refused`.
     digests: BTreeSet<B64>,
     parents: BTreeSet<BlockHash>,
+    /// The histories of the log that its entries name. With none, it rests on its parent's.
+    logs: BTreeSet<u64>,
     end: Position,
 }
 
@@ -74,6 +76,8 @@ pub struct Evidence {
     blocks: BTreeMap<Id, Block>,
     histories: BTreeMap<Recovery, History>,
     expiries: BTreeMap<Expiry, Block>,
+    /// The histories of the log that Harrowgate's signed heads name.
+    heard_logs: BTreeSet<u64>,
 }
 
 #[derive(Default)]
@@ -104,7 +108,8 @@ impl Evidence {
     pub fn add_entry(&mut self, Entry { sealed, refused }: Entry) {
         let (block, digest) = (self.add_sealed(sealed), archived::digest_of(&refused));
         if block.digests.insert(digest) {
-            let (refused, postponed) = split(&refused);
+            let Parts { log_forced_s, refused, postponed } = split(&refused);
+            block.logs.extend(log_forced_s);
             block.objects.retain(|object| object.digest != digest);
             match sealed.expiry() {
                 Some(_) => block.expired.extend(refused),
@@ -120,6 +125,15 @@ impl Evidence {
         if object.count > 0 && !is_known {
             block.objects.push(object);
         }
+    }
+
+    /// What a fetched object says of the log that its block rests on.
+    pub fn add_log_of(&mut self, number: u64, hash: BlockHash, log_forced_s: u64) {
+        self.blocks.entry((number, hash)).and_modify(|it| _ = it.logs.insert(log_forced_s));
+    }
+
+    pub fn add_heard_log(&mut self, log_forced_s: u64) {
+        self.heard_logs.insert(log_forced_s);
     }
 
     /// A final block, of a history that is not known.

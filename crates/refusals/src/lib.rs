@@ -31,7 +31,7 @@ mod evidence;
 pub mod journal;
 mod recorder;
 
-pub use evidence::{Block, Commit, Evidence, Restored, Undone};
+pub use evidence::{Block, Commit, Evidence, Granted, Restored, Undone};
 use kestrel_protocol::{BlockHash, Position, TxHash, ledger::Recovery, undone::BlockLink};
 pub use recorder::{Recorder, Stopped, Ticket};
 use serde::{Deserialize, Serialize};
@@ -80,7 +80,7 @@ pub struct Entry {
     pub sealed: Sealed,
     /// The hashes whose first outcome is a refusal in this block, and those that its amendment lists.
     /// Those that [reverted](kestrel_protocol::undone::as_reverted) count too.
-    /// [`THEN_POSTPONED`] may follow, with more.
+    /// The [log's history](on_log) may come first, and [`THEN_POSTPONED`] may follow, with more.
     pub refused: Vec<TxHash>,
 }
 
@@ -89,10 +89,26 @@ pub struct Entry {
 /// that is spared, although they may have been refused or called expired. So they are refused too.
 pub const THEN_POSTPONED: TxHash = TxHash::new(*b"kestrel: the rest were postponed");
 
-/// An entry's hashes, as those that were refused and those that were postponed.
-pub fn split(hashes: &[TxHash]) -> (&[TxHash], &[TxHash]) {
-    let mut parts = hashes.splitn(2, |hash| *hash == THEN_POSTPONED);
-    (parts.next().unwrap_or_default(), parts.next().unwrap_or_default())
+const ON_LOG: &[u8; 24] = b"kestrel: built on log at";
+
+/// Begins the entry of a block whose amendment names a restored or forced log. That block and its
+/// descendants rest on records of that history, and another may have other records at their positions.
+pub fn on_log(forced_s: u64) -> TxHash {
+    TxHash::from_slice(&[&ON_LOG[..], &forced_s.to_be_bytes()].concat())
+}
+
+/// What an entry's list of hashes holds.
+pub struct Parts<'a> {
+    pub log_forced_s: Option<u64>,
+    pub refused: &'a [TxHash],
+    pub postponed: &'a [TxHash],
+}
+
+pub fn split(hashes: &[TxHash]) -> Parts<'_> {
+    let log = hashes.first().and_then(|it| it.strip_prefix(ON_LOG)?.try_into().ok());
+    let mut parts = hashes[usize::from(log.is_some())..].splitn(2, |hash| *hash == THEN_POSTPONED);
+    let (refused, postponed) = (parts.next().unwrap_or_default(), parts.next().unwrap_or_default());
+    Parts { log_forced_s: log.map(u64::from_be_bytes), refused, postponed }
 }
 
 impl Entry {

@@ -74,12 +74,12 @@ impl World {
         let head = Head(BlockLink { number: own.number, hash: own.hash, ..BlockLink::default() });
         let undone = evidence.undone(&head).blocks;
         let hashes = undone.iter().flat_map(|(_, block)| block.refused.iter().copied()).collect();
-        let last = evidence.last_granted(&head, |hash| undone.iter().any(|it| it.0 == *hash));
+        let last = evidence.granted(&head, |hash| undone.iter().any(|it| it.0 == *hash), |_| true);
         let grant = Grant {
             after,
             had_deadlines: lost.ledger.machine.deadlines().is_some(),
-            spared: last.map(|(commit, _)| commit.spared()),
-            postponed: last.map(|(_, block)| block.postponed.clone()).unwrap_or_default(),
+            spared: last.as_ref().map(|it| it.spared),
+            postponed: last.map(|it| it.last_blocks[0].postponed.clone()).unwrap_or_default(),
         };
         let spared_to = grant.spared.map_or(own.end, |it| it.end);
         for command in [

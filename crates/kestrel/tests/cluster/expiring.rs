@@ -2,6 +2,8 @@
 //!
 //! A busy machine can expire any payment here, so one that must succeed is signed again until it does.
 
+mod restored_logs;
+
 use std::{fs, time::Duration};
 
 use alloy_consensus::TxEip1559;

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeSet, HashSet},
     sync::Arc,
+    time::Duration,
 };
 
 use futures::{StreamExt, future::OptionFuture, stream};
@@ -10,10 +11,11 @@ use kestrel_net::{Net, blocking};
 use kestrel_protocol::{
     Amendment, BlockHash, Fork, Role, TxHash,
     ledger::Recovery,
+    log::GetLogReach,
     undone::{FenceExpiries, Findings, Gap, KeepRefused, ReadStoredRefusals, as_reverted},
 };
 use kestrel_raft::Replica;
-use kestrel_refusals::{Block, Evidence, Restored, split};
+use kestrel_refusals::{Block, Evidence, Parts, Restored, split};
 use parking_lot::Mutex;
 
 use super::{
@@ -24,6 +26,7 @@ use super::{
 use crate::rules::{Command, Grant, Ledger, read_kept_refusals};
 
 const FETCHES_AT_ONCE: usize = 8;
+const LOG_CALL_LIMIT: Duration = Duration::from_secs(5);
 /// A reply names no more gaps than this.
 const MOST_GAPS: usize = 16;
 
@@ -72,8 +75,8 @@ impl<'a> Search<'a> {
         Self { sources, review, evidence: Arc::default(), survivors: Survivors::default() }
     }
 
-    /// It also gives what the review would end with, if it ended now.
-    pub async fn run(&mut self) -> anyhow::Result<(Findings, Grant)> {
+    /// It also gives what the review would end with if it ended now, unless only the log could tell.
+    pub async fn run(&mut self) -> anyhow::Result<(Findings, Option<Grant>)> {
         let Sources { net, replica, .. } = self.sources;
         let reported = replica.read(|ledger, _| ledger.log_forced_s());
         let (chain, unread) = self.read_sources(reported.unwrap_or(0)).await?;
@@ -92,7 +95,8 @@ impl<'a> Search<'a> {
         gaps.drain(..gaps.len().saturating_sub(MOST_GAPS));
         let whole_blocks = std::mem::take(&mut news.whole_blocks);
         gaps.extend(unread.into_iter().chain(self.list(news).await?));
-        let (grant, granted) = self.grant(&chain, whole_blocks).await;
+        let (grant, granted) = self.grant(&chain, whole_blocks).await.unzip();
+        let granted = granted.flatten();
         let listed = replica.read(|ledger, _| ledger.lost_refusal_count()) as u64;
         let lost_fee_account = self.survivors.lost_fee_account(&chain);
         Ok((Findings { listed, gaps, last, lost_fee_account, granted }, grant))
@@ -177,29 +181,49 @@ impl<'a> Search<'a> {
     }
 
     /// It also gives [`Findings::granted`].
-    async fn grant(&self, chain: &Chain, whole_blocks: HashSet<BlockHash>) -> (Grant, Option<u64>) {
-        let own_mark_ms = last_mark_ms(self.sources.replica.read(|ledger, _| ledger.deadlines()));
+    async fn grant(
+        &self,
+        chain: &Chain,
+        whole_blocks: HashSet<BlockHash>,
+    ) -> Option<(Grant, Option<u64>)> {
+        let Sources { net, replica, .. } = self.sources;
+        let own_mark_ms = last_mark_ms(replica.read(|ledger, _| ledger.deadlines()));
         let had_deadlines =
             own_mark_ms.max(self.survivors.last_mark_ms()) > chain.head().timestamp_s * 1000;
         let nothing = Grant { after: self.review, had_deadlines, ..Grant::default() };
-        if !self.sources.replica.read(|ledger, _| ledger.needs_fence(&nothing)) {
-            return (nothing, None);
+        if !replica.read(|ledger, _| ledger.needs_fence(&nothing)) {
+            return Some((nothing, None));
         }
+        let log = net.group(Role::Log).call(&GetLogReach, LOG_CALL_LIMIT).await.ok();
+        let own_logs = [
+            Some(0),
+            Some(chain.head_log_forced_s),
+            log.map(|it| it.forced_s),
+            log.and_then(|it| it.forced_before_s),
+        ];
         let (evidence, own) = (self.evidence.clone(), chain.clone());
         let find = move || {
             let evidence = evidence.lock();
-            let last = evidence.last_granted(&own, |hash| whole_blocks.contains(hash));
-            last.map(|(commit, block)| (commit, block.clone()))
+            let granted = |is_own_log: &dyn Fn(u64) -> bool| {
+                let it = evidence.granted(&own, |hash| whole_blocks.contains(hash), is_own_log)?;
+                Some((it.number, it.spared, Vec::from_iter(it.last_blocks.into_iter().cloned())))
+            };
+            let found = granted(&|forced_s| own_logs.contains(&Some(forced_s)));
+            // Silence must not expire what the log's answer would spare.
+            (log.is_some() || found == granted(&|_| true)).then_some(found)
         };
-        if let Some((commit, block)) = blocking(find).await {
-            let (hashes, is_whole) = fetch(&block, &self.entries()).await;
-            let postponed = BTreeSet::from_iter(hashes.postponed);
-            if is_whole && postponed.len() <= self.news().await.room {
-                let grant = Grant { spared: Some(commit.spared()), postponed, ..nothing };
-                return (grant, Some(commit.number));
+        if let Some((number, spared, last_blocks)) = blocking(find).await? {
+            let (entries, mut postponed, mut are_whole) = (self.entries(), BTreeSet::new(), true);
+            for block in &last_blocks {
+                let (hashes, is_whole) = fetch(block, &entries).await;
+                postponed.extend(hashes.postponed);
+                are_whole &= is_whole;
+            }
+            if are_whole && postponed.len() <= self.news().await.room {
+                return Some((Grant { spared: Some(spared), postponed, ..nothing }, Some(number)));
             }
         }
-        (nothing, Some(chain.head().number))
+        Some((nothing, Some(chain.head().number)))
     }
 
     fn entries(&self) -> Entries {
@@ -252,6 +276,11 @@ impl<'a> Search<'a> {
             && let Some(((hashes, is_whole), (hash, block))) = fetched.next().await
         {
             news.extend(hashes.refused);
+            for (hash, forced_s) in
+                hash.iter().flat_map(|it| hashes.logs.iter().map(|log| (*it, *log)))
+            {
+                self.evidence.lock().add_log_of(block.number, hash, forced_s);
+            }
             if !is_whole && !block.is_stored {
                 gaps.push(Gap::Blocks(block.number..=block.number));
             } else if !news.has_overflowed {
@@ -271,17 +300,21 @@ struct Hashes {
     /// The newest expiries come first.
     refused: Vec<TxHash>,
     postponed: Vec<TxHash>,
+    /// The histories of the log that the fetched objects name.
+    logs: Vec<u64>,
 }
 
 /// Those that can be read, and whether that is all of them.
 async fn fetch(block: &Block, entries: &Entries) -> (Hashes, bool) {
     let refused = block.refused.iter().chain(block.expired.iter().rev()).copied().collect();
     let postponed = block.postponed.iter().copied().collect();
-    let (mut hashes, mut is_whole) = (Hashes { refused, postponed }, true);
+    let (mut hashes, mut is_whole) = (Hashes { refused, postponed, logs: Vec::new() }, true);
     for object in &block.objects {
         let fetched = entries.fetch(object).await;
         is_whole &= fetched.is_some();
-        let (refused, postponed) = split(fetched.as_deref().unwrap_or_default());
+        let Parts { log_forced_s, refused, postponed } =
+            split(fetched.as_deref().unwrap_or_default());
+        hashes.logs.extend(log_forced_s);
         hashes.refused.extend(refused.iter().rev());
         hashes.postponed.extend(postponed);
     }

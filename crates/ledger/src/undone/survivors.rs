@@ -148,6 +148,7 @@ impl Survivor {
             let fees = heartbeat.terms.and_then(|it| Some((heartbeat.time_ms, it.fee_account?)));
             self.fees = self.fees.max(fees.filter(|it| chain.has_revived_fees(*it)));
             evidence.lock().add_commit(heartbeat.recovery(), Commit::from(&heartbeat));
+            heartbeat.log_forced_s.into_iter().for_each(|it| evidence.lock().add_heard_log(it));
             self.last_mark_ms = self.last_mark_ms.max(last_mark_ms(heartbeat.deadlines));
         }
         // The operator may have put back the folder that it had moved aside.

@@ -6,7 +6,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_protocol::{
     BlockHash, Position, deadline::Spared, holds::CLOCK_SKEW_MS, ledger::Heartbeat,
@@ -37,30 +37,94 @@ impl Commit {
     }
 
     /// The records up to this block's end. A log that has lost some gives their positions to later ones.
-    pub fn spared(&self) -> Spared {
+    fn spared(&self) -> Spared {
         Spared { end: self.end, before_ms: self.by_ms.saturating_add(CLOCK_SKEW_MS) }
     }
 }
 
+/// The records that may run again.
+pub struct Granted<'a> {
+    /// The last block whose records are all among them.
+    pub number: u64,
+    pub spared: Spared,
+    /// What these had postponed lies among those records, and must be refused.
+    pub last_blocks: Vec<&'a Block>,
+}
+
+/// The blocks to which an unbroken run leads from the head, and whether each rests on the present log.
+type Reached = BTreeMap<Id, bool>;
+
 impl Evidence {
-    /// The last block with a proof of its commit, to which an unbroken run of entries leads from the head.
     /// Each block of the run must be one whose refusals are all on the list, as `is_listed` says.
-    pub fn last_granted(
+    /// `is_own_log` says whether the present log descends from one of the log's histories.
+    ///
+    /// Any other history may have lost records that a backup has brought back, and given their positions
+    /// to others. So a run that ends on one counts only as far as final blocks had covered the present log.
+    pub fn granted(
         &self,
         chain: &impl Restored,
         is_listed: impl Fn(&BlockHash) -> bool,
-    ) -> Option<(Commit, &Block)> {
-        let head = chain.head();
-        let mut reached = BTreeSet::from([(head.number, head.hash)]);
-        for (id, _) in self.blocks.range((head.number + 1, BlockHash::ZERO)..) {
-            if is_listed(&id.1) && self.parents(id).any(|parent| reached.contains(&parent)) {
-                reached.insert(*id);
+        is_own_log: impl Fn(u64) -> bool,
+    ) -> Option<Granted<'_>> {
+        let reached = self.reached(chain, is_listed, is_own_log);
+        let (commit, block) = self.last_proved(chain, &reached)?;
+        let mut granted =
+            Granted { number: commit.number, spared: commit.spared(), last_blocks: vec![block] };
+        if !reached[&commit.id()] {
+            let own = self.last_on_own_log(chain, &reached)?;
+            if own.end < commit.end {
+                (granted.number, granted.spared.end) = (own.number.min(commit.number), own.end);
             }
+            granted.last_blocks.push(own);
         }
-        // A stored block does not say what it had postponed.
-        let has_entry = |id: &Id| self.histories.values().any(|it| it.sealed.contains(id));
+        Some(granted)
+    }
+
+    fn reached(
+        &self,
+        chain: &impl Restored,
+        is_listed: impl Fn(&BlockHash) -> bool,
+        is_own_log: impl Fn(u64) -> bool,
+    ) -> Reached {
+        let head = chain.head();
+        let are_own = |logs: &BTreeSet<u64>| logs.iter().all(|it| is_own_log(*it));
+        let mut reached = Reached::from([((head.number, head.hash), true)]);
+        for (id, block) in self.blocks.range((head.number + 1, BlockHash::ZERO)..) {
+            let parents = self.parents(id).filter_map(|parent| reached.get(&parent).copied());
+            let Some(is_parent_own) = parents.min().filter(|_| is_listed(&id.1)) else { continue };
+            // A stored block does not say which log it names, but the node that has it heard of that.
+            let is_own = match block.logs.is_empty() {
+                true => {
+                    is_parent_own
+                        && (!block.is_stored || self.has_entry(id) || are_own(&self.heard_logs))
+                }
+                false => are_own(&block.logs),
+            };
+            reached.insert(*id, is_own);
+        }
+        reached
+    }
+
+    /// A stored block has none, and does not say what it had postponed.
+    fn has_entry(&self, id: &Id) -> bool {
+        self.histories.values().any(|it| it.sealed.contains(id))
+    }
+
+    /// Of the blocks that were final in any lost history, the one that reaches furthest in the present log.
+    fn last_on_own_log(&self, chain: &impl Restored, reached: &Reached) -> Option<&Block> {
+        let histories = self.histories.iter().filter(|(id, it)| !chain.ignores(**id, it.last_ms));
+        let proved = histories.flat_map(|(_, it)| &it.commits).map(Commit::id);
+        let mut own = self.ancestry(chain, proved);
+        own.retain(|id| reached.get(id) == Some(&true) && self.has_entry(id));
+        own.iter().map(|id| &self.blocks[id]).max_by_key(|block| block.end)
+    }
+
+    /// The last of those blocks whose commit the last open history proves.
+    fn last_proved(&self, chain: &impl Restored, reached: &Reached) -> Option<(Commit, &Block)> {
+        let head = chain.head();
         let commits = self.last_open(chain)?.commits.iter().filter(|it| it.number > head.number);
-        let granted = commits.filter(|it| reached.contains(&it.id()) && has_entry(&it.id()));
+        let granted =
+            commits.filter(|it| reached.contains_key(&it.id()) && self.has_entry(&it.id()));
         let last = granted.min_by_key(|it| (u64::MAX - it.number, it.by_ms))?;
         // The block's own timestamp is by the log's clock, which may have been far ahead.
         let block = &self.blocks[&last.id()];

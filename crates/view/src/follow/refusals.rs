@@ -11,7 +11,7 @@ use kestrel_protocol::{
     undone::{BlockLink, FenceExpiries, as_reverted},
 };
 use kestrel_refusals::{
-    Entry, Expiry, Recorder, Sealed, Stopped, THEN_POSTPONED, Ticket, archived, journal,
+    Entry, Expiry, Recorder, Sealed, Stopped, THEN_POSTPONED, Ticket, archived, journal, on_log,
 };
 use parking_lot::Mutex;
 
@@ -49,13 +49,16 @@ impl Refusals {
         let block = link(&live.block.header, live.block.manifest.end());
         let sealed = Sealed { block, history: proposed.history, epoch: proposed.epoch };
         let mut refused = refused_by(live);
+        let is_awaited = !refused.is_empty();
+        let log = live.block.manifest.amendment().map(|it| it.recoveries.log_forced_s);
+        refused.splice(..0, log.filter(|forced_s| *forced_s > 0).map(on_log));
         if live.block.manifest.v2().is_some_and(|it| it.cutoff.is_some()) {
             let mut postponed = live.block.postponed().map(|tx| tx.hash).peekable();
             refused.extend(postponed.peek().map(|_| THEN_POSTPONED));
             refused.extend(postponed);
         }
-        let (count, ticket) = (refused.len(), self.recorder.record(Entry { sealed, refused }));
-        if count > 0 {
+        let ticket = self.recorder.record(Entry { sealed, refused });
+        if is_awaited {
             self.in_flight.insert(block.hash, ticket);
         }
     }

@@ -14,7 +14,9 @@ fn prove(found: &mut Evidence, generation: u64, (branch, number): (u8, u64)) {
 
 /// The last block by branch and number, for a chain that has the first two blocks.
 fn granted(found: &Evidence) -> Option<(u8, u64)> {
-    found.last_granted(&RestoredTo(2), |_| true).map(|(it, _)| (it.hash[0], it.number))
+    let granted = found.granted(&RestoredTo(2), |_| true, |_| true)?;
+    let is_last = |(_, block): &(&Id, &Block)| std::ptr::eq(*block, granted.last_blocks[0]);
+    found.blocks.iter().find(is_last).map(|((_, hash), _)| (hash[0], granted.number))
 }
 
 #[test]
@@ -31,7 +33,7 @@ fn only_harrowgates_own_word_spares_a_block() {
     let mut longer = entry(0, 6, &[]);
     longer.sealed.block.end = Position(99);
     found.add_entry(longer);
-    let spared = found.last_granted(&RestoredTo(2), |_| true).map(|(it, _)| it.spared());
+    let spared = found.granted(&RestoredTo(2), |_| true, |_| true).map(|it| it.spared);
     assert_eq!(spared, Some(Spared { end: Position(6), before_ms: 6_000 + CLOCK_SKEW_MS }));
 }
 
@@ -48,8 +50,49 @@ fn the_run_stops_before_a_block_that_has_no_entry_or_whose_refusals_are_not_list
     let mut found = evidence(first_branch([3, 4, 5, 7, 8]));
     (3..=8).for_each(|number| prove(&mut found, 0, (0, number)));
     assert_eq!(granted(&found), Some((0, 5)));
-    let last = found.last_granted(&RestoredTo(2), |it| *it != hash(0, 4));
-    assert_eq!(last.map(|(it, _)| it.number), Some(3));
+    let last = found.granted(&RestoredTo(2), |it| *it != hash(0, 4), |_| true);
+    assert_eq!(last.map(|it| it.number), Some(3));
+}
+
+fn first_on_log(forced_s: u64, entry: Entry) -> Entry {
+    Entry { refused: vec![crate::on_log(forced_s)], ..entry }
+}
+
+/// Where the spared records end, if the present log descends from only these histories.
+fn spared_end(found: &Evidence, own_logs: &[u64]) -> Option<u64> {
+    let granted = found.granted(&RestoredTo(2), |_| true, |it| own_logs.contains(&it));
+    granted.map(|it| it.spared.end.0)
+}
+
+#[test]
+fn blocks_that_rest_on_another_log_spare_nothing_in_this_one() {
+    let mut found = evidence(first_branch([3, 4, 6, 8]));
+    found.add_entry(first_on_log(50, entry(0, 5, &[])));
+    found.add_entry(first_on_log(70, entry(0, 7, &[])));
+    prove(&mut found, 0, (0, 8));
+    let ends = [&[][..], &[50], &[70]].map(|own_logs| spared_end(&found, own_logs));
+    assert_eq!(ends, [Some(4), Some(6), Some(8)]);
+}
+
+#[test]
+fn a_stored_block_may_have_named_any_log_that_a_follower_heard_of() {
+    let mut found = evidence(first_branch([3, 5]));
+    found.add_stored(entry(0, 4, &[]).sealed.block, Vec::new());
+    prove(&mut found, 0, (0, 5));
+    found.add_heard_log(50);
+    assert_eq!([spared_end(&found, &[]), spared_end(&found, &[50])], [Some(3), Some(5)]);
+}
+
+#[test]
+fn a_second_restore_spares_what_both_lost_histories_had_made_final() {
+    for (first_final, expected) in [(2, None), (3, Some(3)), (9, Some(4))] {
+        let mut found = evidence(first_branch(1..=9));
+        prove(&mut found, 0, (0, first_final));
+        found.add_entry(first_on_log(50, fork(0, 1, 3, 1, 0)));
+        found.add_entry(fork(1, 1, 4, 1, 0));
+        prove(&mut found, 1, (1, 4));
+        assert_eq!(spared_end(&found, &[]), expected);
+    }
 }
 
 #[test]
