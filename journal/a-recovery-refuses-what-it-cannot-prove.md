@@ -62,14 +62,8 @@ Each piece's name is about 90 characters longer. No hot path has changed.
 
 ## What a tester found in it
 
-A model that had not written the change tried it on real processes, and showed three bugs. All three are open, and should come before the steps below.
-
-| What happens | Cause | A fix to try |
-| --- | --- | --- |
-| **A payment that was never final is made after its `finalBy`.** A backup has it, a forced log loses it, and the backup is then restored. | The grant's position is of the forced log, and is applied to the backup's. We had judged this too narrow to do first. | Step 5. A cheaper way is to put the log's history in `Commit`, and to grant only blocks that were built on the head's history of the log or on the present one. That would refuse some final payments when one backup is restored twice. |
-| A final call that was deferred or queued where the restored log ends expires, with its sender's later payments. | `Execution::cutoff_ms` spares the present step, and not the transaction. Its turn comes at a new record, which is not spared. | Spare a transaction by its own position and time. The grant must then last until none of those waits, and those that the last granted block had queued must be listed as well. |
-| A final payment that is sent again during the review expires, if the limit was first set in the lost period. | [The rpc node cannot tell that a fence is coming.](bugs/a-resend-during-the-review-expired.md) | Step 1. |
-
+A model that had not written the change tried it on real processes, and showed three bugs, which are fixed:
+[a payment that a forced log had lost](bugs/a-backup-brought-back-what-a-forced-log-had-lost.md), [a call that waited where the log ended](bugs/a-final-call-at-the-end-of-a-restored-log-expired.md) and [a resend during the review](bugs/a-resend-during-the-review-expired.md).
 By our reading the first two are older than the fence, and the third came with it.
 
 ## The steps that remain

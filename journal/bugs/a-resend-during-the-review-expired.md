@@ -10,7 +10,7 @@ Sparing what comes during a review would make payments hours after their accepta
 
 **Cost.** Such a chain accepts nothing during a review. A node that has not yet heard of the recovery still accepts a send, which then expires.
 
-**What is left.** If deadlines were first turned on in the lost period, the heartbeat shows no limit, so the node takes the send, and the fence expires it. A model that tested this fix found that, and the fence made it new.
-Either the heartbeat must show that a fence is coming, or the fence must lie at [the log's report](../a-recovery-refuses-what-it-cannot-prove.md#the-steps-that-remain), before the review's sends.
+**A second form.** If deadlines were first turned on in the lost period, the heartbeat shows no limit, so the node took the send, and the fence expired it. A model that tested this fix found that, and the fence had made it new.
+With no limit the fence now lies where the review began, which is after the old hosts' lease has ended. Shedding sends on every chain would have worked too, but would cost each of them its sends during a review.
 
-**Test.** `a_final_payment_that_is_sent_again_during_the_review_is_in_doubt_and_runs_afterwards`.
+**Tests.** `a_final_payment_that_is_sent_again_during_the_review_is_in_doubt_and_runs_afterwards`, and `a_chain_that_has_lost_its_limit_keeps_what_it_accepted_during_the_review`.

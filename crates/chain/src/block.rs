@@ -117,12 +117,6 @@ impl Block {
         self.cross_block.queued()
     }
 
-    /// Those of them that have their sender's next nonce, so that another execution might have run them.
-    pub fn postponed(&self) -> impl Iterator<Item = &Arc<Tx>> {
-        let is_next = |tx: &&Arc<Tx>| self.account(tx.sender).nonce == tx.nonce;
-        self.cross_block.postponed().filter(is_next)
-    }
-
     /// A running total, which shows how long the blocks between two take to replay.
     pub fn heavy_work(&self) -> crate::meter::Work {
         self.cross_block.heavy_work()

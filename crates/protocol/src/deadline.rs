@@ -40,7 +40,7 @@ pub struct Cutoff {
 }
 
 /// The part of the log that committed blocks had covered, before a restore or a recovery undid them.
-/// What was final there must not expire, so no deadline applies until execution has passed it.
+/// What was final there must not expire, so no deadline applies to its transactions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 pub struct Spared {
@@ -105,9 +105,18 @@ pub struct Deadlines {
     pub misses: u64,
     /// How long the oldest transaction in the ended blocks has left, if they include any.
     pub left_ms: Option<u64>,
+    /// A block spares nothing if its first record is from this time or later.
+    #[serde(default)]
+    pub spared_until_ms: Option<u64>,
 }
 
 impl Deadlines {
+    /// As they hold for a block whose first record has this timestamp.
+    pub fn for_block_from(self, first_ms: u64) -> Self {
+        let spared = self.spared.filter(|_| self.spared_until_ms.is_none_or(|ms| first_ms < ms));
+        Self { spared, ..self }
+    }
+
     /// The cut-off of a block with this end, which opens when Harrowgate's clock reads `now_ms`.
     pub fn cutoff(&self, end_ms: u64, now_ms: u64) -> Cutoff {
         let step_ms = (self.grace_ms / STEPS_IN_GRACE).max(1);

@@ -155,7 +155,8 @@ pub enum Fork {
     /// queued. Before, it could wait for a gap, or come after the next cut, and run later.
     RefusedNonceBlocks,
     /// On a chain with deadlines, the end of a review expires all that came before it, but for the blocks
-    /// that it proves to have been final. Before, each search could only add to what was spared.
+    /// that it proves to have been final. Before, each search could only add to what was spared, and
+    /// a spared transaction expired if it was still waiting where the spared records ended.
     Grants,
 }
 

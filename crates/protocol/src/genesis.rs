@@ -171,6 +171,11 @@ impl Params {
         self.timing().floor_ms()
     }
 
+    /// How long a transaction may stay in the queue. A deferred one always lives to see a cut.
+    pub fn longest_wait_ms(&self) -> u64 {
+        self.carry_ms.max(2 * self.block_interval_ms)
+    }
+
     pub fn log_terms(&self) -> LogTerms {
         let Limits { backlog_records, backlog_bytes, .. } = self.limits;
         LogTerms { timing: self.timing(), backlog_records, backlog_bytes }

@@ -84,9 +84,9 @@ pub struct Entry {
     pub refused: Vec<TxHash>,
 }
 
-/// On a chain with deadlines, an entry goes on with the transactions that its block could have run,
-/// but left to its child. If a review grants the block and no child, they lie in the part of the log
-/// that is spared, although they may have been refused or called expired. So they are refused too.
+/// An entry goes on with the transactions that its block left waiting, for whatever reason. If a review
+/// grants the block and no child, they lie in the part of the log that is spared, although they may have
+/// been refused or called expired. So they are refused too.
 pub const THEN_POSTPONED: TxHash = TxHash::new(*b"kestrel: the rest were postponed");
 
 const ON_LOG: &[u8; 24] = b"kestrel: built on log at";

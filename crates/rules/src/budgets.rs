@@ -29,11 +29,6 @@ pub fn block_work(params: &Params) -> Work {
     (2 * params.block_interval_ms.max(2_000) * MS).max(params.limits.block_gas / 2)
 }
 
-/// How long a transaction may stay in the queue. A deferred one always lives to see a cut.
-pub(crate) fn longest_wait_ms(params: &Params) -> u64 {
-    params.carry_ms.max(2 * params.block_interval_ms)
-}
-
 /// The debt from which transactions get only what they brought.
 #[inline]
 fn debt_limit(params: &Params) -> Work {

@@ -90,11 +90,6 @@ impl CrossBlockState {
         self.turns.has(sender)
     }
 
-    /// The queued transactions that may wait only for their turn, or for room in a block.
-    pub fn postponed(&self) -> impl Iterator<Item = &Arc<Tx>> {
-        self.queued().filter(|tx| self.is_deferred(tx.sender) || self.queue.is_ready(tx.position))
-    }
-
     pub fn deferred_senders(&self) -> impl Iterator<Item = Address> {
         self.turns.by_ticket.values().copied()
     }

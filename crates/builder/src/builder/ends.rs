@@ -85,9 +85,9 @@ impl Ends {
         (next_cut_ms <= self.latest_ms).then(|| end_ms.min(self.latest_ms))
     }
 
-    /// What Harrowgate should name for a block with this end.
-    pub fn cutoff(&self, end_ms: u64) -> Option<Cutoff> {
-        Some(self.deadlines?.cutoff(end_ms, self.ledger_ms))
+    /// What Harrowgate should name for a block with this first timestamp and this end.
+    pub fn cutoff(&self, first_ms: u64, end_ms: u64) -> Option<Cutoff> {
+        Some(self.deadlines?.for_block_from(first_ms).cutoff(end_ms, self.ledger_ms))
     }
 }
 

@@ -38,7 +38,11 @@ impl Predictor for Predictions<'_> {
         match question {
             Question::Open { timestamp_ms, .. } => {
                 let end_ms = self.ends?.name(*timestamp_ms)?;
-                Some(Answer::end(end_ms, self.amendment.take(), self.ends?.cutoff(end_ms)))
+                Some(Answer::end(
+                    end_ms,
+                    self.amendment.take(),
+                    self.ends?.cutoff(*timestamp_ms, end_ms),
+                ))
             }
             Question::Legs { legs, timestamp_ms } => self.judges_legs.then(|| {
                 let version = self.book.version().expect("it has a copy to judge with");

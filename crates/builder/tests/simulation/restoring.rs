@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use kestrel_ledger::rules::{Command, Grant, read_kept_refusals};
+use kestrel_protocol::holds::CLOCK_SKEW_MS;
 use kestrel_protocol::ledger::{LogRecovery, Recovery};
 use kestrel_protocol::undone::{BlockLink, KeepRefused};
 use kestrel_protocol::{Amendment, BlockHash, TxHash, VERSION};
@@ -12,7 +13,7 @@ use rand::Rng;
 
 use crate::promises::Cause;
 use crate::stores::Store;
-use crate::world::World;
+use crate::world::{TICK_MS, World};
 
 /// The only lost history is the chain's own.
 struct Head(BlockLink);
@@ -49,7 +50,7 @@ impl World {
             let mut refused = Vec::from_iter(block.refusals.iter().map(|it| it.tx.hash));
             refused.retain(is_first);
             all.extend(&refused);
-            refused.extend([THEN_POSTPONED].into_iter().chain(block.postponed().map(|tx| tx.hash)));
+            refused.extend([THEN_POSTPONED].into_iter().chain(block.queued().map(|tx| tx.hash)));
             let mut survives = || loss == 0.0 || !self.rng.random_bool(loss);
             if survives() {
                 evidence.add_entry(Entry { sealed, refused });
@@ -66,8 +67,26 @@ impl World {
     /// of a block and each proof of a commit is gone with the chance `loss`. It returns how many refusals
     /// the list then lacks.
     pub fn restore_after(&mut self, lost: &mut World, loss: f64) -> usize {
-        let (evidence, all_refused) = self.evidence_of(lost, loss);
+        let evidence = self.evidence_of(lost, loss);
         self.take_log_of(lost);
+        self.review(lost, evidence)
+    }
+
+    /// The log too goes on from this world's state, and takes only cuts for as long as the review lasts.
+    pub fn restore_both_after(&mut self, lost: &mut World, review_ms: u64) {
+        let evidence = self.evidence_of(lost, 0.0);
+        self.stop_until(lost.now_ms + 2 * CLOCK_SKEW_MS);
+        let open_ms = self.now_ms + review_ms;
+        self.nodes.iter_mut().for_each(|node| node.until.dead_ms = open_ms + TICK_MS);
+        self.run_idle(review_ms);
+        self.review(lost, evidence);
+    }
+
+    fn review(
+        &mut self,
+        lost: &World,
+        (evidence, all_refused): (Evidence, BTreeSet<TxHash>),
+    ) -> usize {
         let Store { machine, tables, clock, .. } = &mut self.ledger;
         machine.go_on_by_force(None, clock.now_ms / 1000, tables);
         let (after, own) = (machine.recovery(), machine.heartbeat());

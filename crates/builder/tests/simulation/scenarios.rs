@@ -1,6 +1,7 @@
 //! Particular failures, and what each may cost in simulated time.
 
 mod backlog;
+mod backups;
 mod catching_up;
 mod deadlines;
 mod ends;

@@ -199,6 +199,17 @@ impl World {
         self.ledger.clock.now_ms = other.ledger.clock.now_ms.max(self.log.clock.now_ms) + 1_000;
         self.clients.clone_from(&other.clients);
         self.promises.take_log_of(&other.promises);
+        self.stop_followers();
+    }
+
+    /// Every node is down until then.
+    pub fn stop_until(&mut self, time_ms: u64) {
+        (self.now_ms, self.log.clock.now_ms, self.ledger.clock.now_ms) =
+            (time_ms, time_ms, time_ms);
+        self.stop_followers();
+    }
+
+    fn stop_followers(&mut self) {
         self.in_flight.clear();
         self.jobs = JobTable::default();
         self.nodes.iter_mut().for_each(|node| node.process = None);

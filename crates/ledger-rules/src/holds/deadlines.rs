@@ -39,6 +39,10 @@ pub(crate) struct DeadlineState {
     /// Where the last miss began. The blocks before that were late in the same stall, if they miss too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     missed_from: Option<u64>,
+    /// Spared transactions may wait for their turns and their earlier nonces until this time. Only the
+    /// last fields of a row can be left out, so `missed_from` is set whenever this is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    spared_until_ms: Option<u64>,
 }
 
 impl DeadlineState {
@@ -66,6 +70,7 @@ impl Ledger {
             spared: self.is_closed().then(|| self.spared_in_review()).or(state.spared),
             misses: state.misses,
             left_ms: self.time_to_miss_ms(),
+            spared_until_ms: state.spared_until_ms,
         })
     }
 
@@ -92,8 +97,8 @@ impl Ledger {
 
     /// A chain that has turned deadlines off goes on naming its last mark, so that nothing which was
     /// called expired can run.
-    pub(super) fn cutoff_for(&self, end_ms: u64) -> Option<Cutoff> {
-        Some(self.deadlines()?.cutoff(end_ms, self.now_ms))
+    pub(super) fn cutoff_for(&self, first_ms: u64, end_ms: u64) -> Option<Cutoff> {
+        Some(self.deadlines()?.for_block_from(first_ms).cutoff(end_ms, self.now_ms))
     }
 
     /// Where a loss at `index` must start. While the mark moves, the block needs a new cut-off.
@@ -130,7 +135,11 @@ impl Ledger {
         if self.now_ms <= manifest.end_ms.saturating_add(usual_ms) {
             state.recent_misses = 0;
         }
-        state.spared.take_if(|it| manifest.end >= it.end);
+        // The rpc nodes then call what still waits expired, so no block in flight may spare it.
+        state.spared.take_if(|it| match state.spared_until_ms {
+            Some(_) => manifest.cutoff.is_some_and(|cutoff| cutoff.spared.is_none()),
+            None => manifest.end >= it.end,
+        });
         self.store_deadlines(state, tables);
     }
 

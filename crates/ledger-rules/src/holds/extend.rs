@@ -187,7 +187,11 @@ impl Ledger {
             }
             (Question::Open { timestamp_ms, .. }, _) if let Some(end_ms) = predicted.end_ms() => {
                 let end_ms = self.name_end(*timestamp_ms, end_ms)?;
-                Ok(Answer::end(end_ms, self.due_amendment(), self.cutoff_for(end_ms)))
+                Ok(Answer::end(
+                    end_ms,
+                    self.due_amendment(),
+                    self.cutoff_for(*timestamp_ms, end_ms),
+                ))
             }
             (Question::Legs { .. }, _) if self.is_closed() => Err(Stopped::ClosedForReview),
             (Question::Legs { legs, timestamp_ms }, Answer::Held | Answer::Denied(_))

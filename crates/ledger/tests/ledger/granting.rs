@@ -77,3 +77,12 @@ fn nothing_is_spared_unless_all_that_was_postponed_fits_the_list() {
         assert_eq!(world.ledger.lost_refusal_count(), if is_spared { count } else { 0 });
     }
 }
+
+/// Its rpc nodes take sends during the review, since they see no limit.
+#[test]
+fn a_chain_that_has_lost_its_limit_keeps_what_it_accepted_during_the_review() {
+    let mut world = chain(None);
+    let lost_ms = recover(&mut world, 1, |_| Grant { had_deadlines: true, ..Grant::default() });
+    let now_ms = world.ledger.heartbeat().time_ms;
+    assert!(has_expired(&world, 0, lost_ms + 999) && !has_expired(&world, 1, now_ms - 1));
+}

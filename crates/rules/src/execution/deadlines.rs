@@ -3,21 +3,34 @@
 use std::{num::NonZeroU64, sync::Arc};
 
 use alloy_primitives::Address;
-use kestrel_protocol::{Question, Reason, order::RunOrder};
+use kestrel_protocol::{Position, Question, Reason, deadline::Cutoff, order::RunOrder};
 
 use super::{Execution, transactions::Decision};
 use crate::{Executor, Fork, Tx};
 
 impl<E: Executor> Execution<E> {
-    /// The cut-off, unless the present step is one that a restore has spared.
-    fn cutoff_ms(&self) -> Option<u64> {
-        let cutoff = self.cutoff.as_ref()?;
-        let is_spared = cutoff.spared.is_some_and(|it| it.covers(self.end(), self.progress.now_ms));
-        (!is_spared).then_some(cutoff.before_ms)
+    /// The cut-off, unless a restore has spared `tx`.
+    fn cutoff_ms(&self, tx: &Tx) -> Option<u64> {
+        self.cutoff.as_ref().filter(|_| !self.is_spared(tx)).map(|it| it.before_ms)
+    }
+
+    /// Version 6 spares the present step instead, whatever runs in it.
+    fn is_spared(&self, tx: &Tx) -> bool {
+        let Some(Cutoff { spared: Some(spared), .. }) = &self.cutoff else { return false };
+        match self.env.has(Fork::Grants) {
+            true => spared.covers(tx.position, tx.timestamp_ms),
+            false => spared.covers(self.end(), self.progress.now_ms),
+        }
+    }
+
+    /// Whether the queued `tx` was final before a restore. What it waits for may be gone from the log, and
+    /// could not be sent again during the review, so it waits for as long as it is spared.
+    pub(super) fn waits_to_run_again(&self, tx: &Tx) -> bool {
+        self.is_spared(tx) && self.env.has(Fork::Grants) && !self.env.blocked.was_refused(&tx.hash)
     }
 
     pub(super) fn has_expired(&self, tx: &Tx) -> bool {
-        self.cutoff_ms().is_some_and(|cutoff_ms| tx.timestamp_ms < cutoff_ms)
+        self.cutoff_ms(tx).is_some_and(|cutoff_ms| tx.timestamp_ms < cutoff_ms)
     }
 
     /// The refusal of a transaction that has expired by the time it arrives.
@@ -39,11 +52,19 @@ impl<E: Executor> Execution<E> {
         })
     }
 
-    /// Refuses all that waits behind the cut-off, whatever it waits for.
-    pub(super) fn refuse_expired_queue(&mut self) {
+    /// Refuses all that waits behind the cut-off, whatever it waits for. Only a cut looks past those that
+    /// are spared, since there can be very many.
+    pub(super) fn refuse_expired_queue(&mut self, is_cut: bool) {
+        let mut from = Position(0);
         while self.cutoff.is_some()
-            && let Some(tx) = self.cross_block.queue.oldest().filter(|tx| self.has_expired(tx))
+            && let Some(tx) = self.cross_block.queue.first_from(from)
         {
+            from = tx.position.next();
+            if is_cut && self.env.has(Fork::Grants) && self.is_spared(tx) {
+                continue;
+            } else if !self.has_expired(tx) {
+                break;
+            }
             let tx = self.dequeue(tx.position);
             match self.refusal_unrun(&tx, Reason::Expired) {
                 Decision::Drop { .. } => self.drop_with_later(&tx, Reason::Expired, 0),
@@ -77,7 +98,7 @@ impl<E: Executor> Execution<E> {
 
     /// Notes that the block includes `tx`.
     pub(super) fn note_age(&mut self, tx: &Tx) {
-        if self.cutoff_ms().is_some() {
+        if self.cutoff_ms(tx).is_some() {
             let accepted_ms = NonZeroU64::new(tx.timestamp_ms).unwrap_or(NonZeroU64::MIN);
             let oldest_ms = &mut self.progress.oldest_ms;
             *oldest_ms = Some(oldest_ms.map_or(accepted_ms, |it| it.min(accepted_ms)));

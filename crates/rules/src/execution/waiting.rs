@@ -10,7 +10,7 @@ use kestrel_protocol::{Position, Reason};
 
 use super::transactions::Decision;
 use super::{Answers, Execution, Stop};
-use crate::budgets::{Funding, longest_wait_ms};
+use crate::budgets::Funding;
 use crate::cross_block::{Edit, line_for};
 use crate::meter::{Work, weights};
 use crate::{Executor, Fork, Step, Tx};
@@ -125,7 +125,7 @@ impl<E: Executor> Execution<E> {
             self.edit(Edit::Blocked(sender, None));
         }
         self.funded_by(Funding::Debt, |this| {
-            this.refuse_expired_queue();
+            this.refuse_expired_queue(is_cut);
             this.expire(is_cut);
         });
         if is_cut {
@@ -166,7 +166,7 @@ impl<E: Executor> Execution<E> {
 
     fn is_long_past(&self, time_ms: u64) -> bool {
         let since_ms = time_ms + self.cross_block.outages.excused_since(time_ms);
-        self.progress.now_ms.saturating_sub(since_ms) >= longest_wait_ms(&self.env.params)
+        self.progress.now_ms.saturating_sub(since_ms) >= self.env.params.longest_wait_ms()
     }
 
     /// Whether `tx` waits only for room in a block, or for a deferred one that came later than itself
@@ -188,7 +188,10 @@ impl<E: Executor> Execution<E> {
         self.forget_old_outages();
         while let Some(tx) = self.first_overdue(from) {
             from = tx.position.next();
-            if !self.had_its_gap_filled(tx) && !self.waits_for_its_place(tx) {
+            if !self.had_its_gap_filled(tx)
+                && !self.waits_for_its_place(tx)
+                && !self.waits_to_run_again(tx)
+            {
                 self.give_up(tx.position);
                 self.forget_old_outages();
             } else if !is_cut {

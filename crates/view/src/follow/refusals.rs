@@ -52,11 +52,10 @@ impl Refusals {
         let is_awaited = !refused.is_empty();
         let log = live.block.manifest.amendment().map(|it| it.recoveries.log_forced_s);
         refused.splice(..0, log.filter(|forced_s| *forced_s > 0).map(on_log));
-        if live.block.manifest.v2().is_some_and(|it| it.cutoff.is_some()) {
-            let mut postponed = live.block.postponed().map(|tx| tx.hash).peekable();
-            refused.extend(postponed.peek().map(|_| THEN_POSTPONED));
-            refused.extend(postponed);
-        }
+        // Even with no cut-off, since a limit that is set later can expire these.
+        let mut postponed = live.block.queued().map(|tx| tx.hash).peekable();
+        refused.extend(postponed.peek().map(|_| THEN_POSTPONED));
+        refused.extend(postponed);
         let ticket = self.recorder.record(Entry { sealed, refused });
         if is_awaited {
             self.in_flight.insert(block.hash, ticket);

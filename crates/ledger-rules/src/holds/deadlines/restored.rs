@@ -23,7 +23,7 @@ pub struct Grant {
     pub had_deadlines: bool,
     /// The records of an unbroken run of committed blocks from the head, whose refusals are all listed.
     pub spared: Option<Spared>,
-    /// What the last of those blocks had left to its child. It lies among the spared records, but was not final.
+    /// What the last of those blocks had left waiting. It lies among the spared records, but was not final.
     pub postponed: BTreeSet<TxHash>,
 }
 
@@ -60,7 +60,11 @@ impl Ledger {
         // No block is in flight during a review.
         let mut state =
             DeadlineState { spared, is_in_force: true, ..self.deadlines.unwrap_or_default() };
-        state.limit.least_mark_ms = state.limit.least_mark_ms.max(self.now_ms);
+        // With no limit the rpc nodes take sends during the review, and nothing has expired those.
+        let fence_ms = state.limit.within_ms.map_or(latest_ms.min(self.now_ms), |_| self.now_ms);
+        state.limit.least_mark_ms = state.limit.least_mark_ms.max(fence_ms);
+        state.spared_until_ms = Some(self.now_ms.saturating_add(self.params().longest_wait_ms()));
+        state.missed_from.get_or_insert(0);
         self.store_deadlines(state, tables);
     }
 
