@@ -361,6 +361,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 
 ### Restores and recoveries
 
+- [A backup brought back a payment that a forced log had lost, and it was made](bugs/a-backup-brought-back-what-a-forced-log-had-lost.md)
 - [A backup failed when its source died during the download](bugs/a-backup-died-with-its-source.md)
 - [A backup alone gave back no receipts of its window](bugs/a-backup-without-its-receipts.md)
 - [A backup restored a chain that could never move](bugs/a-backup-without-the-state.md)
@@ -368,6 +369,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A segment that was cut short at a restore could not be put back](bugs/a-cut-segment-could-not-be-put-back.md)
 - [A drill, or a restore that was given up, took over the archive](bugs/a-drill-took-over-the-archive.md)
 - [A dry run, or a start that failed, converted an earlier release's folder](bugs/a-dry-run-converted-the-folder.md)
+- [A final call at the end of a restored log expired](bugs/a-final-call-at-the-end-of-a-restored-log-expired.md)
 - [After a forced recovery of the log, a block was dated ahead](bugs/a-forced-log-dated-a-block-ahead.md)
 - [A forced log let an expired payment run](bugs/a-forced-log-let-an-expired-payment-run.md)
 - [A forced log was paired with blocks of the records that it had lost](bugs/a-forced-log-was-paired-with-the-old-ledger.md)
@@ -414,6 +416,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [An `init` just after `bootstrap` added a voter](bugs/an-init-after-bootstrap-added-a-voter.md)
 - [A backup of release 0.4.0 delayed the review's blockings](bugs/an-old-backup-delayed-the-reviews-blockings.md)
 - [An old copy of the archive restored silently](bugs/an-old-copy-restored-silently.md)
+- [An order to force outlived the group's return](bugs/an-order-to-force-outlived-the-groups-return.md)
 - [An outage of three seconds made a review assume the worst](bugs/an-outage-made-a-review-assume-the-worst.md)
 - [`listDays` took a cursor that a restore had undone](bugs/an-undone-cursor-of-days.md)
 - [One disk of an undone restore stopped both groups](bugs/an-undone-disk-stopped-both-groups.md)
@@ -455,6 +458,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [The archive could not prove its last commit](bugs/the-archive-could-not-prove-its-last-commit.md)
 - [Any segment with the right end was taken at the boundary with 0.1.0](bugs/the-boundary-with-the-first-release.md)
 - [The carry-over guessed the results of lost acts](bugs/the-carry-over-guessed-results.md)
+- [The second store got nothing while the first was away](bugs/the-second-store-got-nothing-while-the-first-was-away.md)
 - [The second store had no records of refusals](bugs/the-second-store-had-no-refusals.md)
 - [A restore ignored the second store's newest pieces](bugs/the-second-stores-newest-pieces.md)
 - [A restore asked for a history after two recoveries that lost nothing](bugs/two-forks-without-the-archive.md)

@@ -1,5 +1,6 @@
 //! The optional second store, which has a copy of each object that no node keeps any more, and of the
-//! newest pieces and snapshots. The rpc nodes also write their records of refusals to it.
+//! newest pieces and snapshots. The rpc nodes also write their records of refusals to it, and the
+//! leaders their newest data while the first store is behind.
 //!
 //! No upload waits for it, and it decides no claim. [`Archive::scrub`] fills it, and mends either store
 //! from the other.

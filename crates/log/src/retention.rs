@@ -12,7 +12,7 @@ use kestrel_retention::{
     ASK_LIMIT, Keeper, Life, Lineage, Listener, Owner, PIECE_INTERVAL, Progress, Step, Tail, Watch,
     copy_pieces,
     epochs::{self, Declare, Own, Timeline},
-    holding, last_witness, list_pieces, log_extents, while_leading,
+    holding, last_witness, list_pieces, log_extents, store_segment, while_leading,
 };
 use tokio::time::{Instant, sleep};
 
@@ -95,11 +95,42 @@ pub(crate) async fn archive_tail(node: Node, replica: &Replica<Log>, archive: Ar
     tokio::join!(
         store,
         while_leading(replica, || copy_pieces(&archive, &watch, list)),
+        while_leading(replica, || stand_in(replica, &archive, &watch, &witness)),
         writer.write(&witness),
         manifest.load(|entries| Command::V2(Request::Expand(entries))),
         watch.run(&node, replica),
         witness_ledger(&node, replica, &first, &witness)
     );
+}
+
+/// While the first store is behind, gives the second the sealed segments that wait for it, and the
+/// pieces after them. A restore finds those segments by the pieces, since no manifest names them.
+async fn stand_in(
+    replica: &Replica<Log>,
+    archive: &Archive,
+    watch: &Watch,
+    witness: &Listener<Life>,
+) {
+    let Some(second) = archive.second() else { return };
+    let sent = tokio::sync::Mutex::new((Tail::new(second.clone()), None));
+    let store = || async {
+        let (tail, stored) = &mut *sent.lock().await;
+        let (lineage, applied) = (Lineage::of(replica), replica.applied().borrow().index);
+        let Some(Segments { mut progress, .. }) = state(replica).await else { return Ok(()) };
+        let own_end = stored.filter(|(of, _)| *of == lineage).map(|(_, end)| end);
+        progress.archived_end = progress.archived_end.max(own_end.unwrap_or_default());
+        while progress.archived_end < progress.open.first {
+            let (view, first) = (replica.view(), progress.archived_end);
+            let segment =
+                blocking(move || holding(&view, first)).await.context("no such segment")?;
+            store_segment(second, replica, segment).await?;
+            (progress.archived_end, *stored) = (segment.end, Some((lineage, segment.end)));
+        }
+        tail.store((lineage, witness.last_word().into(), applied), progress, replica.view())
+            .await?;
+        Ok(())
+    };
+    watch.stand_in(store).await
 }
 
 /// Notes until when Harrowgate ran, so that a restore can tell if its newest entries are missing.

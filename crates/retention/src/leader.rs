@@ -27,6 +27,21 @@ const CALL_LIMIT: Duration = Duration::from_secs(10);
 /// A prime, so that segments of one length give different marks.
 const LARGEST_MARK: usize = 16_381;
 
+/// Stores a sealed segment from this replica's disk.
+pub async fn store_segment<M: Machine>(
+    archive: &Archive,
+    replica: &Replica<M>,
+    segment: Segment,
+) -> anyhow::Result<()> {
+    let replica = replica.clone();
+    let file = blocking(move || {
+        let file = Bytes::from(segment.object(&replica.view()));
+        segment.check(&file).map(|_| file)
+    });
+    let file = file.await.with_context(|| format!("this disk lacks {}", segment.name()))?;
+    Ok(archive.store(&segment.name(), file).await?)
+}
+
 /// Asks a replica for the size of an object in its own archive, if it finds one.
 #[derive(Clone, Serialize, Deserialize)]
 struct FindArchived(String);
@@ -134,13 +149,7 @@ impl<O: Owner> Group for Retention<O> {
     }
 
     async fn upload(&self, segment: Segment) -> anyhow::Result<()> {
-        let replica = self.replica.clone();
-        let file = blocking(move || {
-            let file = Bytes::from(segment.object(&replica.view()));
-            segment.check(&file).map(|_| file)
-        });
-        let file = file.await.with_context(|| format!("this disk lacks {}", segment.name()))?;
-        Ok(self.archive.store(&segment.name(), file).await?)
+        store_segment(&self.archive, &self.replica, segment).await
     }
 
     /// A folder that is not shared would leave each segment on whichever machines had led. Finding

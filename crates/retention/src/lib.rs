@@ -46,7 +46,7 @@ pub use kestrel_machine::{
     Progress, SEGMENT_LIST, SEGMENTS, Segment, Step, expand, holding, sealed,
 };
 pub use kestrel_node::archive::RESTORE_LOSS;
-pub use leader::{Owner, Retention, group_archive, open_archive};
+pub use leader::{Owner, Retention, group_archive, open_archive, store_segment};
 pub use leading::{problem, while_leading};
 pub use lineage::{Life, Lineage};
 pub use listener::{ASK_LIMIT, Listener};

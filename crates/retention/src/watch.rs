@@ -19,6 +19,8 @@ use crate::{Lineage, epochs::Timeline, sharing::Sharing, twins::Lookout};
 
 /// How often a leader stores what its group has gained.
 pub const PIECE_INTERVAL: Duration = Duration::from_secs(2);
+/// The first store has then missed a round, and the second still has time to keep within [`RESTORE_LOSS`].
+const STAND_IN_AFTER: Duration = PIECE_INTERVAL.saturating_mul(2);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const SHARING_INTERVAL: Duration = Duration::from_secs(10);
 /// How long a node that does not answer keeps a new leader's status pending.
@@ -86,6 +88,21 @@ impl Watch {
 
     pub fn copy_problem(&self, objects: &'static str, problem: Option<String>) {
         self.found.send_modify(|found| _ = found.copies.insert(objects, problem));
+    }
+
+    /// Has `store` give the second store the group's newest data, in each round in which the first is
+    /// behind. [`copy_pieces`](crate::copy_pieces) has nothing to copy then.
+    pub async fn stand_in<Round: Future<Output = anyhow::Result<()>>>(
+        &self,
+        store: impl Fn() -> Round,
+    ) -> ! {
+        loop {
+            let next = Instant::now() + PIECE_INTERVAL;
+            let is_behind = self.found.borrow().current_at.elapsed() > STAND_IN_AFTER;
+            let stored = if is_behind { store().await } else { Ok(()) };
+            self.copy_problem("newest data", crate::problem(stored));
+            tokio::time::sleep_until(next).await;
+        }
     }
 
     /// It is apart from the work, so that an upload which hangs is reported as one that fails is.

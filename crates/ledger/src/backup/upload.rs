@@ -4,6 +4,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use anyhow::Context;
 use kestrel_archive::Archive;
 use kestrel_node::Node;
 use kestrel_protocol::{
@@ -59,6 +60,7 @@ pub(crate) async fn keep_current(node: &Node, replica: &Replica<Ledger>, archive
     let copy = || keep_copies((both, origin), &backing_up.replica, &backing_up.watch);
     tokio::select! {
         never = while_leading(&backing_up.replica, copy) => never,
+        never = while_leading(&backing_up.replica, || backing_up.stand_in(both)) => never,
         never = backing_up.upload() => never,
         never = backing_up.check() => never,
         never = while_leading(&backing_up.replica, || backing_up.keep_manifests()) => never,
@@ -208,6 +210,31 @@ impl BackingUp {
             self.watch.upload_problem(problem(round));
             self.rounds.until_due().await;
         }
+    }
+
+    /// While the first store is behind, the second gets the entries that follow its last piece.
+    async fn stand_in(&self, both: &Archive) {
+        let (Self { replica, .. }, Some(second)) = (self, both.second()) else { return };
+        let store = || async {
+            let (lineage, applied) = (lineage_of(replica), replica.applied().borrow().index);
+            let head = Commit::from(&replica.read(|ledger, _| ledger.heartbeat()));
+            let newest = Piece::newest(second, lineage, applied).await?;
+            let in_first = self.shared.lock().restorable.filter(|(of, _)| *of == lineage);
+            let ends = [newest.last().map(|piece| piece.last), in_first.map(|(_, last)| last)];
+            // With neither, no store has a snapshot that the entries could follow.
+            let Some(mut last) = ends.into_iter().flatten().max() else { return Ok(()) };
+            while last < applied {
+                let entries = replica.entries_after(last, PIECE_BYTES).await;
+                let entries = entries.context("it is further behind than the Raft log reaches")?;
+                if lineage_of(replica) != lineage {
+                    break;
+                }
+                let reach = (self.log_reach.last_word(), head);
+                last = Piece::store(second, lineage, entries, reach).await?.last;
+            }
+            Ok(())
+        };
+        self.watch.stand_in(store).await
     }
 
     async fn keep_manifests(&self) -> ! {

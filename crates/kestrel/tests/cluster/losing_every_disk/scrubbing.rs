@@ -15,7 +15,7 @@ use super::{
     objects, start_small, until_archived,
 };
 use crate::{
-    archiving::flip_a_bit,
+    archiving::{files_under, flip_a_bit},
     harness::{Devnet, eventually, pay},
 };
 
@@ -208,6 +208,37 @@ async fn a_restore_takes_the_newest_pieces_from_the_second_store_though_the_firs
     destroy(&mut net).await;
     let later = pieces(&net).into_iter().filter(|it| !earlier.contains(it));
     later.for_each(|piece| fs::remove_file(piece).unwrap());
+    bring_back(&mut net, &[]).await;
+    assert!(is_final(&net, paid).await, "the payment is lost");
+}
+
+#[tokio::test]
+async fn a_restore_has_what_came_while_only_the_second_store_was_there() {
+    let second = tempfile::tempdir().unwrap();
+    let flag = format!("--second-archive={}", second.path().display());
+    // So short a window has the log seal a segment every few seconds.
+    let mut net = start_small(&["--logs", "1", "--retain", "30s", &flag]).await;
+    let copies = |part: &str| {
+        let names = files_under(second.path()).into_iter().map(|it| it.display().to_string());
+        names.filter(|it| it.contains(part) && !it.contains('#')).count()
+    };
+    let until_more = async |part, more| {
+        let wanted = copies(part) + more;
+        eventually(part, async || (copies(part) >= wanted).then_some(())).await;
+    };
+    eventually("a snapshot", async || objects(&net, "/ledger/snapshots/").pop()).await;
+    until_archived(&net).await;
+    until_more("/ledger/entries/", 1).await;
+
+    let [archive, away] = ["archive", "away"].map(|it| net.home().join(".kestrel").join(it));
+    fs::rename(&archive, &away).unwrap();
+    until_more("/log/0", 2).await;
+    let paid = pay(&net.client, DEV_KEYS[0], Address::repeat_byte(1)).await;
+    // The ledger's last piece must show the commit, and the log's must reach as far.
+    until_more("/ledger/entries/", 3).await;
+    until_more("/log/tail/", 2).await;
+    destroy(&mut net).await;
+    fs::rename(away, archive).unwrap();
     bring_back(&mut net, &[]).await;
     assert!(is_final(&net, paid).await, "the payment is lost");
 }
