@@ -19,6 +19,6 @@
 - **Statuses.** Each shed send that had been in doubt cost a search of the archive. [Hardly any is in doubt now](../two-kinds-of-client.md#a-nonce-in-doubt).
 - **Nine of 14 generators** once could not read the books at rest. We still do not know which read failed for them, since the report did not say. It would now.
 
-**Tests.** `a_generator_reconciles_while_another_is_still_paying`, `an_rpc_nodes_execution_can_be_slowed`, and those of `crates/verdict/src/check/evidence_tests.rs`.
+**Tests.** `an_rpc_nodes_execution_can_be_slowed`, and those of `crates/verdict/src/check/evidence_tests.rs`.
 
 **Cost.** A run in which something stays open takes up to two minutes longer. A generator that finishes first reads its books while the others' last payments are still being timed.

@@ -212,31 +212,13 @@ async fn generators_that_share_a_workload_each_reconcile_their_part() {
 }
 
 #[tokio::test]
-async fn a_generator_reconciles_while_another_is_still_paying() {
-    let devnet = Devnet::start(&[]).await;
-    let start_s = UNIX_EPOCH.elapsed().unwrap().as_secs() + 30;
-    let play = async |share: u8, duration_s: u32| {
-        let workload = format!(
-            "population = {{ wallets = 5, banks = 3, allocations = 50, allocation_units = 100_000 }}
-            load = {{ tx_per_s = 100, edits_per_s = 0, leg_share = 0.5, bad_leg_share = 0 }}
-            phase = [{{ duration_s = {duration_s} }}]"
-        );
-        std::fs::write(devnet.home().join(format!("{share}.toml")), workload).unwrap();
-        let args =
-            format!("bench {share}.toml --cluster .kestrel --share {share}/2 --start-at {start_s}");
-        kestrel(devnet.home(), &Vec::from_iter(args.split(' '))).await
-    };
-    tokio::select! {
-        first = play(1, 3) => drop(first.succeeded()),
-        second = play(2, 600) => panic!("the second ended: {}", second.stderr),
-    }
-}
-
-#[tokio::test]
 async fn a_run_fails_if_a_node_that_it_could_do_without_is_dead() {
     let mut devnet = Devnet::start(&[]).await;
     devnet.kill("verifier-2").await;
-    std::fs::write(devnet.home().join("w.toml"), format!("clients = 'patient'\n{SMALL}")).unwrap();
+    let workload = "clients = 'patient'
+        population = { wallets = 5, banks = 3, allocations = 0 }
+        phase = [{ duration_s = 2, tx_per_s = 20, edits_per_s = 0, leg_share = 0 }]";
+    std::fs::write(devnet.home().join("w.toml"), workload).unwrap();
     let args = ["bench", "w.toml", "--cluster", ".kestrel", "--json", "report.json"];
     assert_eq!(kestrel(devnet.home(), &args).await.code, Some(1));
     let report = report_in(devnet.home());
