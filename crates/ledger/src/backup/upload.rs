@@ -139,7 +139,10 @@ impl Stored {
             return Ok(None);
         }
         let pieces = Vec::from_iter(reach(label.index, &pieces));
-        let last = pieces.last().map_or(label.index, |piece| piece.last);
+        let last = match pieces.last() {
+            Some(piece) => piece.last,
+            None => Self::end_of_pieces(archive, replica, lineage, label.index).await?,
+        };
         if let Some(piece) = pieces.last() {
             match piece.fetch_whole(archive).await?.zip(replica.entries_after(last - 1, 0).await) {
                 Some((stored, own)) if own.contradict(&stored) => return Ok(None),
@@ -150,6 +153,22 @@ impl Stored {
         let entry_bytes = pieces.iter().map(|piece| piece.bytes.max(LEAST_PIECE_BYTES)).sum();
         let uncovered = Self::uncovered(lineage, last);
         Ok(Some(Self { snapshot_bytes: Some(bytes), entry_bytes, ..uncovered }))
+    }
+
+    /// A snapshot may be past the last piece. A review reads every entry, so the pieces go on from their
+    /// own end, if the Raft log still has that.
+    async fn end_of_pieces(
+        archive: &Archive,
+        replica: &Replica<Ledger>,
+        lineage: Lineage,
+        snapshot: u64,
+    ) -> anyhow::Result<u64> {
+        let pieces = Piece::newest(archive, lineage, snapshot).await?;
+        let end = pieces.iter().map(|piece| piece.last).rfind(|last| *last <= snapshot);
+        Ok(match end {
+            Some(end) if replica.entries_after(end, 0).await.is_some() => end,
+            _ => snapshot,
+        })
     }
 
     /// An earlier leader's first snapshot or piece may be on its way, and no gap may follow it. So a

@@ -377,8 +377,9 @@ fn numbers_of(
     found
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn no_gap_follows_a_first_snapshot_that_lands_after_an_election() {
+/// Lets `change` alter the ledger's folder of the archive between two leaders. The entries must then
+/// lead from the first snapshot to a later command with no gap.
+async fn no_gap_follows(change: impl FnOnce(&std::path::Path)) {
     let home = tempfile::tempdir().unwrap();
     let folder = home.path().join("archive");
     fs::create_dir(&folder).unwrap();
@@ -388,23 +389,52 @@ async fn no_gap_follows_a_first_snapshot_that_lands_after_an_election() {
     let chain = fs::read_dir(&folder).unwrap().next().unwrap().unwrap().path();
     let ledger = chain.join("ledger");
     let snapshots = || numbers_of(&ledger, "snapshots", '_', 1);
+    let pieces = || numbers_of(&ledger, "entries", '-', 0);
     until(|| !snapshots().is_empty()).await;
     let first = snapshots()[0][0];
-    group.live().await;
+    while pieces().iter().filter(|it| it[0] > first).count() < 2 {
+        let count = pieces().len();
+        group.live().await;
+        until(|| pieces().len() > count).await;
+    }
 
-    // The next leader finds nothing that this one has sent, but for the note of its start.
     let partition = group.partition();
     until(|| group.nodes.iter().all(|it| !it.health.is_in_service())).await;
     sleep(Duration::from_secs(10)).await;
-    for kind in ["snapshots", "entries", "manifest"] {
-        fs::remove_dir_all(ledger.join(kind)).ok();
-    }
+    let end = pieces().iter().map(|it| it[1]).max().unwrap();
+    change(&ledger);
     drop(partition);
-    until(|| !snapshots().is_empty()).await;
+    until(|| !snapshots().is_empty() && pieces().iter().any(|it| it[1] > end)).await;
 
-    let pieces = numbers_of(&ledger, "entries", '-', 0);
+    let pieces = pieces();
     let lead_on =
         |reached: u64, it: &Vec<u64>| if it[0] <= reached { it[1].max(reached) } else { reached };
     let reached = pieces.iter().fold(first, lead_on);
     assert!(reached > first && pieces.iter().all(|it| it[1] <= reached), "{first}: {pieces:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_gap_follows_a_first_snapshot_that_lands_after_an_election() {
+    // The next leader finds nothing that this one has sent, but for the note of its start.
+    no_gap_follows(|ledger| {
+        for kind in ["snapshots", "entries", "manifest"] {
+            fs::remove_dir_all(ledger.join(kind)).ok();
+        }
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_gap_follows_a_snapshot_that_is_past_the_last_piece_at_an_election() {
+    // The leader had stored a snapshot in place of its last piece. The next goes by the name alone.
+    no_gap_follows(|ledger| {
+        let last = objects(ledger.join("entries")).into_iter().max().unwrap();
+        let end = last.file_name().unwrap().to_str().unwrap().split('-').nth(1).unwrap();
+        let snapshot = objects(ledger.join("snapshots")).into_iter().min().unwrap();
+        let mut name = Vec::from_iter(snapshot.file_name().unwrap().to_str().unwrap().split('_'));
+        name[1] = end;
+        fs::copy(&snapshot, snapshot.with_file_name(name.join("_"))).unwrap();
+        fs::remove_file(&last).unwrap();
+    })
+    .await;
 }
