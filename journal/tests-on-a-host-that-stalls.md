@@ -20,8 +20,8 @@ CI kept no logs either: the panic deleted a cluster's folder before `.ci/isolate
 | `clients::bench` | It counts polls, which come every 4 s. A payment that took longer, or a stall, added one to only one of the two wallets. | Such a poll gets the last head again, and is left out. |
 | The same | A starved node said `behind`, gave up holding a receipt, or outlasted a wallet's 10 s. | The proxy waits for the node's definite answer, and a repeat after a timeout takes the first call's place. |
 | The same | The test of shed bytes assumed that two sends were answered at once. It failed 1 of 14. | The proxy fills the gap only once they have waited. |
-| Closing audits | They outlasted the harness's 120 s: see below. | A session for each command, and a wait on progress |
-| `resending::a_stream_of_rejections…` | Over a link of 500 ms, stalls put three of six sends in doubt. | A doubt counts unless the machine stalled during that send. |
+| Closing audits | They outlasted the harness's 120 s: see below. | A session for each command |
+| `resending::a_stream_of_rejections…` | Over a link of 500 ms, stalls put three of six sends in doubt. | A doubt counts, unless the machine stalled during that send and another takes its place. |
 | `limping`, `carrying_over`, `choosing` | Four set-ups assumed that two steps came close together. | They wait for the event. |
 | The product | [A stalled command saw every node down](bugs/a-stalled-command-saw-every-node-down.md). Five other bugs of the product failed tests too, and have their own entries. | |
 
@@ -34,13 +34,8 @@ CI kept no logs either: the panic deleted a cluster's folder before `.ci/isolate
 | Repeat inside `JsonRpc::call`, if its owner says so | Chosen. Commands still try once. So do the floods, the loads, and the tests that expect no answer. |
 
 The first form repeated every failure for 30 s, and waited up to 120 s for a status with the right words. A second reader showed that this passes a product which is wrong at first, such as a status that exits with 0 and then with 1.
-So a thread on each core now notices when it wakes 100 ms late. A test whose point is the first look or the first try repeats it only within 15 s of such a stall, and is otherwise as strict as before. A status that must fail may never pass.
-
-Three things stay looser than they were, and a later reader found [more](#what-is-left):
-
-- The usual client repeats after a refused or reset connection. A node closes connections that a stall has left idle or unread, and the client cannot tell that from a restart.
-- On a machine that stalls all the time, a first look is excused all the time.
-- The test of an rpc node that loses Harrowgate stops the provers first. The replicas cannot be cut at one instant, and a node that misses one commit is rightly not ready.
+So a thread on each core now measures stalls. A test whose point is the first look or the first try repeats it only within 15 s of one, and is otherwise as strict as before. A status that must fail may never pass.
+A later reader found thirteen more places that were looser than they had been, and [twelve are mended here](#what-was-too-loose).
 
 ## The audits
 
@@ -48,7 +43,7 @@ With 22 clusters on seven cores, 6 tests failed because an audit took over 120 s
 It is one busy thread, and the kernel gave it one thread's share beside the cluster's 360. So each command now has a session of its own.
 
 That was not all. With five clusters on three busy cores, a test like those still failed 3 of 7 times, with its chain past block 700. An audit makes two calls to the ledger for each block, so there the growth probably does count; we did not time that.
-An audit now prints its block every 10 s, and the harness's 120 s count from the last such line.
+For a while the harness's 120 s counted from an audit's last line of progress. That was a longer limit, and it is gone again.
 
 ## The results
 
@@ -69,27 +64,33 @@ It still collapses on about one core, where a run takes over 200 s and not 90: 1
 - `a_slowed_thread_takes_longer…` hung in 1 of 2 runs. By reading, its tracer holds back the script's SIGSTOP until after the SIGCONT. A host sends no signals, so we left it.
 - Overload is another matter than stalls. With a dozen or more clusters on four cores, a restored chain takes over 120 s to replay. CI runs two on four cores, and gives each part of a suite four.
 
+## What was too loose
+
+A second reader went through every changed test, and found these looser than they had been. The first three had been changed after they failed. Each test of real processes then passed 10 of 10 runs under `starve.py`, on three busy cores.
+
+| Test | What it would have missed | Now |
+| --- | --- | --- |
+| `resending::a_stream_of_rejections…` | A starved node, on a machine that hiccups every 8 s | A doubt during a stall is replaced by another send, 30 times at most. So as many sends must be accepted as at first. |
+| Every command | A far slower audit | Each has 120 s in all, as at first. |
+| `choose_a_chain`, in the simulation of leases | A bare folder that becomes a store beside an established one | At most one place may ever become the second store, and no bare folder the first. |
+| `clients::bench` | A needless late repeat | A repeat takes a call's place only if the reply, and the stalls around it, took as long as a wallet waits. |
+| `askNode`, in the same | A prompt `null` receipt | It needs 2 s of stall. |
+| `remounting::an_empty_place_gives_no_lease…` | A product that leaves the established store for the empty place | Only a chain with no second store may take that place. |
+| `expiring::wallets_hear_expired…` | A miss that frees no hold | The withdrawal is in flight beside the payment, and with verifiers or provers paused its hold must be seen. A round with none is played again, which no run needed. |
+| The builder's simulation of restores | A grant that is too long | It may not pass the lost ledger's end. |
+| The harness's client | A handler that panics once, or a ready node that closes its port | If every node refuses or resets the connection, only a stall excuses that. |
+| `limping::an_rpc_node_that_is_cut_off…` | Losing Harrowgate while blocks flow | It cuts a running chain. It cuts again only if another follower has a higher head, which no run needed. |
+| `status_with` | A status that wrongly lacks its leader for a while | Only a stall excuses the first look. |
+| `stalls.rs` | Any of these, after one delay of 100 ms | A stall is 500 ms of delays within one second, and each excuse is printed. |
+
+The reader proposed 2 s of stall for a doubt in `resending`. Of 590 sends, 10 were in doubt, all over the slowest link, and one of those had met only 1.7 s. So we kept the common threshold, and the test is strict by what it must see accepted.
+The reader also proposed to restart an audit's limit at every ten blocks. But 78 audits took 0.6 s in the median and 16 s at most, most of them under `starve.py`, so the first limit has room.
+
+The runs of `status_with` failed `leaving_version_1` 4 times in 34, through [a bug of the product](bugs/an-election-after-a-snapshot-left-a-hole.md).
+
 ## What is left
 
-A second reader went through every changed test again, by reading only. These are looser than they were, worst first, and none is mended. The first and third were changed after they had failed.
-
-| Test | What it would now miss | The mend |
-| --- | --- | --- |
-| `resending::a_stream_of_rejections…` | Any 100 ms stall during a send excuses its doubt, with no cap. So a starved node passes on a machine that hiccups every 8 s. | Excuse only 2 s or more of stall, and make another send in its place. |
-| `clients::bench` | Any equal call 9 s later erases the earlier one, even if that was answered at once. So a needless late repeat equals viem. | Forget a call once its reply is written in time, unless a stall of seconds follows. |
-| Every command, in `harness::kestrel` | Any line that starts with `Block ` restarts the 120 s, so a far slower audit passes. There is no limit once standard error closes. | Restart only if the number rose by ten or so, and limit the whole. |
-| `choose_a_chain`, in the simulation of leases | The operator names the second store as gone if any host's bare folder has an ID. So a bare folder that blocks takeovers beside an established store passes. | Excuse only a chain's first second store. |
-| `remounting::an_empty_place_gives_no_lease…` | A product that stops the established store's grant and takes the empty place | Allow that only for `FirstLease`, `LateEpoch` and `UpgradeFrom0_5`. |
-| `expiring::wallets_hear_expired…` | Nothing shows that the withdrawal ever has a hold, so a miss that frees no hold may pass. | See the hold first, or append it before the held send. |
-| The builder's simulation of restores | The checker takes `spared_to` from the product's own grant, so a grant that is too long excuses itself. | Assert that it is at most the lost ledger's last end. |
-| `overload::a_large_backlog_of_resends…` | It no longer checks that a new send is taken once the backlog is in. A later fix just there has no test. | End with new sends, one of which must be taken at its first try. |
-
-These remain from the first reading:
-
-| Place | What it would miss | The mend |
-| --- | --- | --- |
-| The harness's client | A handler that panics once, or a ready node that closes its port | Repeat a refused or reset connection only after a measured stall. |
-| `limping::an_rpc_node_that_is_cut_off…` | Losing Harrowgate while blocks flow | Cut a running chain, and heal and cut again if another node has a higher head. |
-| `status_with` | A status that wrongly says `stalled` or `leaderUnseen` for a while | Wait that out only after a measured stall. |
-| `askNode`, in `clients::bench` | A prompt `null` receipt, since one late tick of 10 ms excuses it | Require 2 s of stall. |
-| `stalls.rs` | One delay of 100 ms excuses 15 s, although the harmful stalls last 0.9 s. Nobody has counted how often CI meets such a delay. | Require 500 ms, and print each excuse that is used. |
+- On a machine that stalls all the time, a first look is excused all the time.
+- The harness's client repeats a call that has timed out, or that a node has said to repeat, with no stall.
+- The stricter harness serves every cluster test, and only those above ran ten times. The 24 that were written while it was loose ran once.
+- The thirteenth place is `overload::a_large_backlog_of_resends…`, which had stopped checking that a new send is taken once the backlog is in. It belongs to the work on the gate.

@@ -54,8 +54,8 @@ interface Take {
   times: number[];
   /** When the node had one of its calls. */
   relays: Span[];
-  /** When each kind of call that had no line of its own was last made. */
-  relayedAt: Map<string, number>;
+  /** When each kind of call that had no line of its own was last seen, and answered. */
+  relayedAt: Map<string, Span>;
   polledAt?: number;
   threw?: string | null;
 }
@@ -83,6 +83,12 @@ function covered(spans: Span[], [from, to]: Span) {
 /** A stall can have kept a call waiting before the proxy saw it. */
 const sentAt = (seenAt: number, withinMs = POLL_MS) =>
   seenAt - covered(stalls, [seenAt - withinMs, seenAt]);
+
+/** Whether a wallet can have given up on a call by `now`. A stall can have kept the reply from it. */
+function mayHaveTimedOut([seenAt, answeredAt]: Span, now: number) {
+  const heardAt = answeredAt + covered(stalls, [answeredAt, answeredAt + LEAST_TIMEOUT_MS]);
+  return Math.min(now, heardAt) - sentAt(seenAt, 2 * LEAST_TIMEOUT_MS) >= LEAST_TIMEOUT_MS;
+}
 
 /** Notes a poll. A scene expects the wallet to have dealt with one head before it asks for the next.
  * It may not have, if the node or the machine has taken most of the time between them. */
@@ -270,7 +276,9 @@ interface Answer {
 function isPassing({ method }: Call, { result, error }: Answer, askedAt: number) {
   if (error) return error.code === -32002 || /^(busy|in doubt)/.test(error.message);
   if (method !== "eth_getTransactionReceipt") return result?.overloaded === true;
-  const wasSlow = tick() - askedAt > POLL_MS || stalls.some(([, end]) => end > askedAt - POLL_MS);
+  const now = tick();
+  const wasSlow =
+    now - askedAt > POLL_MS || covered(stalls, [askedAt - POLL_MS, now]) > POLL_MS / 2;
   return result === null && wasSlow;
 }
 
@@ -321,7 +329,8 @@ async function startProxy(
     const entry = [call.method, ...shown].join(" ");
     // A wallet that has waited out a slow node or proxy calls again, and this takes that call's place.
     const before = take.relayedAt.get(entry);
-    if (before !== undefined && seenAt - sentAt(before, 2 * LEAST_TIMEOUT_MS) >= LEAST_TIMEOUT_MS) {
+    if (before && mayHaveTimedOut(before, seenAt)) {
+      take.relayedAt.delete(entry);
       take.calls.splice(take.calls.lastIndexOf(entry), 1);
     }
     const turn = take.calls.filter((it) => it.split(" ")[0] === call.method).length;
@@ -332,12 +341,14 @@ async function startProxy(
       take.times.push(seenAt);
     }
     const line = scenes[part.index].script[call.method]?.[turn - Number(isEarly)] ?? relayed;
-    if (line === relayed && !isEarly) take.relayedAt.set(entry, seenAt);
+    const lasted: Span = [seenAt, Infinity];
+    if (line === relayed && !isEarly) take.relayedAt.set(entry, lasted);
     await line(out, call, () => {
       const span: Span = [performance.now(), Infinity];
       take.relays.push(span);
       return askNode(`${node}/wallet`, call, out).finally(() => (span[1] = performance.now()));
     });
+    lasted[1] = tick();
   });
   proxy.on("upgrade", (incoming: IncomingMessage, socket) => {
     const upstream = connect(Number(new URL(node).port), "127.0.0.1");

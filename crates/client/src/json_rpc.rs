@@ -46,8 +46,18 @@ pub enum ClientError {
     Unexpected { method: String, cause: serde_json::Error },
 }
 
+/// Why a call's last try of its endpoints gave no definite answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Setback {
+    /// Every endpoint refused the connection, or closed it with no reply.
+    #[default]
+    Disconnected,
+    /// Some endpoint replied, or kept the call until its time was up.
+    Unsettled,
+}
+
 /// Given how long ago a call began, whether to make it again.
-pub type Patience = fn(Duration) -> bool;
+pub type Patience = fn(Duration, Setback) -> bool;
 
 /// What a call's tries have shown, besides the last one's error.
 #[derive(Default)]
@@ -56,6 +66,7 @@ struct Tries {
     is_in_doubt: bool,
     /// A node has given an internal error or a malformed reply, which no wait explains.
     has_met_a_fault: bool,
+    setback: Setback,
 }
 
 impl Tries {
@@ -145,7 +156,7 @@ impl JsonRpc {
     fn with(http: reqwest::ClientBuilder) -> anyhow::Result<Self> {
         let http =
             http.no_proxy().connect_timeout(CONNECT_TIMEOUT).timeout(CALL_TIMEOUT).build()?;
-        Ok(Self { http, preferred: Arc::default(), viewer: None, patience: |_| false })
+        Ok(Self { http, preferred: Arc::default(), viewer: None, patience: |_, _| false })
     }
 
     /// For a private chain.
@@ -190,7 +201,9 @@ impl JsonRpc {
         let (began, mut tries) = (Instant::now(), Tries::default());
         loop {
             match self.call_each(urls, token, method, &params, &mut tries).await {
-                Err(it) if tries.may_repeat_after(&it) && (self.patience)(began.elapsed()) => {}
+                Err(it)
+                    if tries.may_repeat_after(&it)
+                        && (self.patience)(began.elapsed(), tries.setback) => {}
                 answer => return answer,
             }
             tokio::time::sleep(REPEAT_PAUSE).await;
@@ -208,7 +221,7 @@ impl JsonRpc {
         token: Option<&str>,
         method: &str,
         params: &Value,
-        Tries { is_in_doubt, has_met_a_fault }: &mut Tries,
+        Tries { is_in_doubt, has_met_a_fault, setback }: &mut Tries,
     ) -> Result<T, ClientError> {
         let is_read = token.is_some() && params[0].get("commandId").is_none();
         // Only a refusal that Harrowgate has recorded under a command's ID also ends its other copies.
@@ -225,6 +238,7 @@ impl JsonRpc {
         let (method, mut last) = (method.to_owned(), "there are none".to_owned());
         // Only a command's earlier copy changes what a refusal of this one means.
         *is_in_doubt &= token.is_some() && !is_read;
+        *setback = Setback::Disconnected;
         let mut turned_away = None;
         loop {
             if let Some(index) = untried.next() {
@@ -246,6 +260,9 @@ impl JsonRpc {
             let Some((index, sent)) = ended else { break };
             let is_unsent = sent.as_ref().is_err_and(|it| it.is_connect() || it.is_builder());
             let status = sent.as_ref().ok().map(|reply| reply.status().as_u16());
+            if sent.as_ref().err().is_none_or(reqwest::Error::is_timeout) {
+                *setback = Setback::Unsettled;
+            }
             // No other attempt starts while a reply arrives, since it would share the same link.
             match async { answer(sent?).await }.await {
                 Ok(Ok(result)) => {
@@ -383,7 +400,7 @@ mod tests {
             (saying(-32010, "already known", ""), false),
             (saying(-32003, "nonce too low", "nonce_too_low"), false),
         ] {
-            for patience in [|_| false, |_| true] as [Patience; 2] {
+            for patience in [|_, _| false, |_, it| it == Setback::Unsettled] as [Patience; 2] {
                 let reply = Arc::new(Mutex::new(first.clone()));
                 let router = Router::new().fallback(async move || {
                     Json(std::mem::replace(&mut *reply.lock().unwrap(), result("second")))
@@ -393,9 +410,22 @@ mod tests {
                 tokio::spawn(axum::serve(listener, router).into_future());
                 let rpc = JsonRpc::new(None).unwrap().repeating_while(patience);
                 let answer = rpc.call::<Value>(&urls, None, "method", json!([])).await;
-                assert_eq!(answer.is_ok(), is_repeated && patience(Duration::ZERO), "{first}");
+                let is_patient = patience(Duration::ZERO, Setback::Unsettled);
+                assert_eq!(answer.is_ok(), is_repeated && is_patient, "{first}");
             }
         }
+    }
+
+    #[tokio::test]
+    async fn a_closed_connection_is_told_from_a_reply_that_settles_nothing() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let urls = [format!("http://{}", listener.local_addr().unwrap())];
+        tokio::spawn(async move {
+            drop(listener.accept().await);
+            axum::serve(listener, Router::new().fallback(async || Json(result("second")))).await
+        });
+        let rpc = JsonRpc::new(None).unwrap().repeating_while(|_, it| it == Setback::Unsettled);
+        assert!(rpc.call::<Value>(&urls, None, "method", json!([])).await.is_err());
     }
 
     #[tokio::test]

@@ -20,7 +20,7 @@ use kestrel_protocol::gateway;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
-pub use self::json_rpc::{ClientError, JsonRpc, Patience, RpcError};
+pub use self::json_rpc::{ClientError, JsonRpc, Patience, RpcError, Setback};
 pub use self::review_pass::ReviewPass;
 
 /// Enough for a transfer, or for one call to the gateway.

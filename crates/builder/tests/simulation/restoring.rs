@@ -101,6 +101,7 @@ impl World {
             postponed: last.map(|it| it.last_blocks[0].postponed.clone()).unwrap_or_default(),
         };
         let spared_to = grant.spared.map_or(own.end, |it| it.end);
+        assert!(spared_to <= lost.ledger.machine.heartbeat().end, "it spares what was never final");
         for command in [
             Command::NoteLogRecovery(Some(LogRecovery { forced_s: 0, now_ms: clock.now_ms })),
             Command::KeepRefused(KeepRefused { after, hashes }.into()),

@@ -117,40 +117,67 @@ async fn assert_nothing_was_paid(net: &Devnet) {
     assert_eq!(balance.unwrap(), "0x0");
 }
 
+/// Pauses a role, and has a payment and a withdrawal expire. Returns whether the withdrawal had a hold.
+async fn expire_while_paused(net: &Devnet, role: Role, allocation: B256, round: u64) -> bool {
+    let held = async || {
+        let shown = operator(net, "harrowgate_getAllocation", json!({ "id": allocation })).await;
+        shown["held"] != "0x0"
+    };
+    pay_in_time(net).await;
+    signal_all(net, role, Signal::SIGSTOP);
+    let (wallet, reference) = (Wallet::new(2 * round), B256::ZERO);
+    let withdrawal = wallet.withdraw(0, reference, allocation, "bank-02", 1);
+    let payment = Wallet::new(2 * round + 1).pay(0, NEVER_PAID, 1);
+    let held_send = ask(net, "front-1", "eth_sendRawTransactionSync", json!([payment.raw, 55_000]));
+    // It goes second, since the payment would be turned away behind one that had expired.
+    let withdraw = async {
+        let is_taken = async || status(net, "rpc-1", payment.hash).await.is_object().then_some(());
+        eventually("the payment in the log", is_taken).await;
+        send_past_the_gate(net, &withdrawal).await;
+        let is_held_or_over = async || {
+            let is_over = status(net, "rpc-1", withdrawal.hash).await["status"] == "expired";
+            Some(held().await).filter(|is_held| *is_held || is_over)
+        };
+        eventually("a hold, or the withdrawal's end", is_held_or_over).await
+    };
+    let (answer, was_held) = tokio::join!(held_send, withdraw);
+    // A send that was repeated after a doubt is not held.
+    if !answer.as_ref().is_err_and(|it| it.message.starts_with("already known")) {
+        assert_expired(answer);
+    }
+
+    for (tx, node) in [(&withdrawal, "rpc-1"), (&payment, "front-1")] {
+        let expired = until_status(net, node, tx.hash, "expired").await;
+        let final_by_ms = number(&expired["finalBy"]);
+        assert_eq!(final_by_ms, number(&expired["acceptedAt"]) + WITHIN_MS);
+        assert!(harrowgates_time_ms(net).await > final_by_ms, "it expired early");
+        assert_expired(ask(net, node, SEND, json!([tx.raw])).await);
+    }
+    let id = kestrel_protocol::gateway::withdrawal_id(7447, wallet.address, reference);
+    let leg = ask(net, "rpc-1", "kestrel_getWithdrawalStatus", json!([id])).await.unwrap();
+    assert_eq!(leg["status"], "expired");
+    assert!(!held().await);
+
+    signal_all(net, role, Signal::SIGCONT);
+    for tx in [&withdrawal, &payment] {
+        assert_eq!(outcome(&net.client, tx.hash).await.reason.as_deref(), Some("expired"));
+    }
+    was_held
+}
+
 #[tokio::test]
 async fn wallets_hear_expired_while_every_verifier_builder_or_prover_is_paused() {
-    let net = Devnet::start(&["--settle-within", WITHIN, "--fronts", "1"]).await;
+    let flags = ["--settle-within", WITHIN, "--fronts", "1", "--wallets", "60"];
+    let net = Devnet::start(&flags).await;
     let allocation = net.client.live_allocation(0, 1, coins(10)).await.unwrap();
-    for (round, role) in (0..).zip([Role::Verifier, Role::Builder, Role::Prover]) {
-        pay_in_time(&net).await;
-        signal_all(&net, role, Signal::SIGSTOP);
-        let (wallet, reference) = (Wallet::new(2 * round), B256::ZERO);
-        let withdrawal = wallet.withdraw(0, reference, allocation, "bank-02", 1);
-        let payment = Wallet::new(2 * round + 1).pay(0, NEVER_PAID, 1);
-        let held_send = json!([payment.raw, 55_000]);
-        let answer = ask(&net, "front-1", "eth_sendRawTransactionSync", held_send).await;
-        // A send that was repeated after a doubt is not held.
-        if !answer.as_ref().is_err_and(|it| it.message.starts_with("already known")) {
-            assert_expired(answer);
-        }
-        send_past_the_gate(&net, &withdrawal).await;
-
-        for (tx, node) in [(&withdrawal, "rpc-1"), (&payment, "front-1")] {
-            let expired = until_status(&net, node, tx.hash, "expired").await;
-            let final_by_ms = number(&expired["finalBy"]);
-            assert_eq!(final_by_ms, number(&expired["acceptedAt"]) + WITHIN_MS);
-            assert!(harrowgates_time_ms(&net).await > final_by_ms, "it expired early");
-            assert_expired(ask(&net, node, SEND, json!([tx.raw])).await);
-        }
-        let id = kestrel_protocol::gateway::withdrawal_id(7447, wallet.address, reference);
-        let leg = ask(&net, "rpc-1", "kestrel_getWithdrawalStatus", json!([id])).await.unwrap();
-        assert_eq!(leg["status"], "expired");
-        let shown = operator(&net, "harrowgate_getAllocation", json!({ "id": allocation })).await;
-        assert_eq!(shown["held"], "0x0");
-
-        signal_all(&net, role, Signal::SIGCONT);
-        for tx in [&withdrawal, &payment] {
-            assert_eq!(outcome(&net.client, tx.hash).await.reason.as_deref(), Some("expired"));
+    let mut rounds = 0..30;
+    for role in [Role::Verifier, Role::Builder, Role::Prover] {
+        // Only a builder asks for a hold. On a busy machine the time may be up before it has.
+        loop {
+            let round = rounds.next().expect("a withdrawal has a hold");
+            if expire_while_paused(&net, role, allocation, round).await || role == Role::Builder {
+                break;
+            }
         }
     }
     assert_nothing_was_paid(&net).await;

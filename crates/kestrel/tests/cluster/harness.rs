@@ -3,12 +3,12 @@
 use std::{
     collections::HashMap,
     path::{Path, PathBuf},
-    process::{Output, Stdio},
+    process::Stdio,
     time::Duration,
 };
 
 use alloy_primitives::{Address, B256, Bytes, U256};
-use kestrel::client::{Client, TxStatus};
+use kestrel::client::{Client, Setback, TxStatus};
 use kestrel_net::{Net, Topology};
 use kestrel_node::{
     cluster::{Cluster, ClusterNode},
@@ -23,15 +23,11 @@ use nix::{
 };
 use serde_json::Value;
 use tempfile::TempDir;
-use tokio::{
-    io::{AsyncBufReadExt, BufReader},
-    process::{Child, ChildStderr, Command},
-    time::{Instant, timeout_at},
-};
+use tokio::process::{Child, Command};
 
 use crate::{
     seats::Seat,
-    stalls::{first_look, has_stalled_lately},
+    stalls::{excuses_lately, first_look},
 };
 
 pub const KESTREL: &str = env!("CARGO_BIN_EXE_kestrel");
@@ -68,18 +64,21 @@ pub async fn permit() -> Seat {
 }
 
 /// A client that repeats a call for as long as the API says to. Its first definite answer counts.
+/// If every node refuses or resets the connection, only a stall of the machine excuses that.
 pub fn client_of(cluster: Cluster) -> Client {
-    Client::new(cluster).unwrap().repeating_while(|waited| waited < PATIENCE)
+    Client::new(cluster).unwrap().repeating_while(|waited, setback| {
+        waited < PATIENCE && (setback == Setback::Unsettled || excuses_lately("a lost connection"))
+    })
 }
 
 /// For a load, or a test that expects no definite answer.
 pub fn once(client: &Client) -> Client {
-    client.repeating_while(|_| false)
+    client.repeating_while(|_, _| false)
 }
 
 /// For a test that wants its answer at the first try. Only a stall of the machine excuses that.
 pub fn at_once(client: &Client) -> Client {
-    client.repeating_while(|waited| waited < PATIENCE && has_stalled_lately())
+    client.repeating_while(|waited, _| waited < PATIENCE && excuses_lately("a second try"))
 }
 
 pub fn coins(count: u128) -> U256 {
@@ -140,27 +139,10 @@ pub fn program() -> String {
 /// machine, an audit would otherwise get one thread's share beside the cluster's hundreds.
 pub async fn kestrel(dir: &Path, args: &[&str]) -> Ran {
     let mut command = Command::new("setsid");
-    command.arg(program()).args(args).current_dir(dir).kill_on_drop(true);
-    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-    let said = read_while_it_advances(child.stderr.take().unwrap());
-    let (stderr, output) = tokio::join!(said, child.wait_with_output());
-    let Output { status, stdout, .. } = output.unwrap();
-    Ran { code: status.code(), stdout: String::from_utf8(stdout).unwrap(), stderr }
-}
-
-/// A command's standard error, to its end. An audit replays a chain that has grown for as long as its
-/// test has taken, so its time counts from its last word of progress.
-async fn read_while_it_advances(stderr: ChildStderr) -> String {
-    let (mut stderr, mut said) = (BufReader::new(stderr), String::new());
-    let mut limit = Instant::now() + TIMEOUT;
-    loop {
-        let start = said.len();
-        match timeout_at(limit, stderr.read_line(&mut said)).await.expect("the command ends") {
-            Ok(0) => return said,
-            Ok(_) if said[start..].starts_with("Block ") => limit = Instant::now() + TIMEOUT,
-            read => _ = read.unwrap(),
-        }
-    }
+    let run = command.arg(program()).args(args).current_dir(dir).kill_on_drop(true).output();
+    let output = tokio::time::timeout(TIMEOUT, run).await.expect("the command ends").unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    Ran { code: output.status.code(), stdout: text(output.stdout), stderr: text(output.stderr) }
 }
 
 /// A run of `status`, which must say `words` and exit with any `code` given. Just after a stall it
@@ -287,13 +269,11 @@ impl Devnet {
         status
     }
 
-    /// A status, which must have `key`. One that is taken just after a stall or in an election lacks
-    /// what only a leader can say, and is taken again.
+    /// A status, which must have `key`. One that is taken just after a stall may lack what only a
+    /// leader can say, and is taken again.
     pub async fn status_with(&self, key: &str) -> Value {
-        let is_settled = |it: &Value| it["stalled"] == false && it["leaderUnseen"] != true;
         first_look(&format!("a status with {key}"), async || {
-            let counts = |it: &Value| !it[key].is_null() || is_settled(it);
-            let status = eventually(key, async || Some(self.status().await).filter(counts)).await;
+            let status = self.status().await;
             if status[key].is_null() { Err(status.to_string()) } else { Ok(status) }
         })
         .await

@@ -65,6 +65,33 @@ async fn payments_become_final_while_both_former_leaders_limp() {
     load.verify(&devnet.client).await;
 }
 
+/// Cuts Harrowgate off while blocks commit. Then `rpc-1` must be ready, or behind another follower.
+async fn is_ready_without_harrowgate(devnet: &Devnet) -> bool {
+    let cluster = &devnet.client.cluster;
+    let head = |node: &Value| node["details"]["head"].as_u64();
+    let nodes = async || {
+        let nodes = devnet.status().await["nodes"].as_array().unwrap().clone();
+        (nodes.iter().find(|it| it["name"] == "rpc-1").unwrap().clone(), nodes)
+    };
+    let before = eventually("its head", async || head(&nodes().await.0)).await;
+    eventually("a new block", async || head(&nodes().await.0).filter(|it| *it > before)).await;
+    let everyone = Fault::cut(cluster.nodes.iter().map(|it| &it.name));
+    let ledgers = cluster.of_role(Role::Ledger);
+    join_all(ledgers.map(|it| set_fault(devnet, &it.name, Some(everyone.clone())))).await;
+    let has_noticed = async || {
+        let pipeline = ask_first_rpc(devnet, "kestrel_getPipeline", json!([])).await;
+        (pipeline["harrowgateReachable"] == false).then_some(())
+    };
+    eventually("it to lose Harrowgate", has_noticed).await;
+    let is_ready_or_behind = async || {
+        let (own, all) = nodes().await;
+        let own_head = head(&own)?;
+        let is_behind = all.iter().any(|it| it["role"] != "ledger" && head(it) > Some(own_head));
+        (own["state"] == "ready" || is_behind).then(|| own["state"] == "ready")
+    };
+    eventually("it to be ready, or behind another node", is_ready_or_behind).await
+}
+
 #[tokio::test]
 async fn an_rpc_node_that_is_cut_off_is_not_ready_unless_every_one_has_lost_harrowgate() {
     let devnet = Devnet::start(&["--faults"]).await;
@@ -83,39 +110,20 @@ async fn an_rpc_node_that_is_cut_off_is_not_ready_unless_every_one_has_lost_harr
     set_fault(&devnet, "rpc-2", Some(without_harrowgate.clone())).await;
     until_shown(&devnet, "rpc-2", "state", "not_ready").await;
 
-    for node in cluster.of_role(Role::Rpc) {
-        set_fault(&devnet, &node.name, None).await;
-        until_shown(&devnet, &node.name, "state", "ready").await;
-    }
     // The replicas cannot be cut at one instant, and a node that misses a commit which another hears
-    // of is rightly not ready. So the chain stands still first.
-    let stop = nix::sys::signal::Signal::SIGSTOP;
-    cluster.of_role(Role::Prover).for_each(|node| devnet.signal(&node.name, stop));
-    let mut last_head = None;
-    let stands_still = async || {
-        let roles = [Role::Ledger, Role::Builder, Role::Rpc];
-        let nodes = Vec::from_iter(roles.into_iter().flat_map(|it| cluster.of_role(it)).cloned());
-        let all: Option<Vec<_>> = devnet.client.node_statuses(&nodes).await.into_iter().collect();
-        let head = all.as_ref()?[0].details.get("head")?.clone();
-        let is_still = all?.iter().all(|status| {
-            let waits = status.details.get("waitingFor").and_then(Value::as_str);
-            status.details.get("head") == Some(&head)
-                && (status.role != Role::Builder || waits.is_some_and(|it| it.contains(" pro")))
-        });
-        let head = is_still.then_some(head);
-        (std::mem::replace(&mut last_head, head) == last_head && is_still).then_some(())
-    };
-    eventually("the chain to wait for a proof", stands_still).await;
-    for node in cluster.of_role(Role::Ledger) {
-        set_fault(&devnet, &node.name, Some(Fault::cut(cluster.nodes.iter().map(|it| &it.name))))
-            .await;
+    // of is rightly not ready. Such a cut shows nothing, and is made again.
+    for cuts in 1.. {
+        for node in cluster.of_role(Role::Ledger).chain(cluster.of_role(Role::Rpc)) {
+            set_fault(&devnet, &node.name, None).await;
+        }
+        for node in cluster.of_role(Role::Rpc) {
+            until_shown(&devnet, &node.name, "state", "ready").await;
+        }
+        if is_ready_without_harrowgate(&devnet).await {
+            break;
+        }
+        assert!(cuts < 10, "every cut left it behind another node");
     }
-    let has_noticed = async || {
-        let pipeline = ask_first_rpc(&devnet, "kestrel_getPipeline", json!([])).await;
-        (pipeline["harrowgateReachable"] == false).then_some(())
-    };
-    eventually("it to lose Harrowgate", has_noticed).await;
-    until_shown(&devnet, "rpc-1", "state", "ready").await;
     let is_following =
         async || (ask_first_rpc(&devnet, "eth_syncing", json!([])).await == false).then_some(());
     eventually("it to stop syncing", is_following).await;

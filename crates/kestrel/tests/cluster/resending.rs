@@ -19,13 +19,16 @@ use tokio::time::timeout;
 use crate::{
     harness::{Devnet, eventually},
     limping::set_fault,
-    stalls::has_stalled_since,
+    stalls::excuses,
 };
 
 /// As long as an rpc node waits for the log.
 const CALL_TIME: Duration = Duration::from_secs(5);
 const IN_DOUBT: i64 = -32010;
 const REJECTED: i64 = -32003;
+
+/// The most sends over one link that may take the place of those that a stall has spoiled.
+const SPARE_SENDS: u64 = 30;
 
 /// A price that every node rejects, once it has looked for a copy.
 const TOO_LOW: u128 = 10;
@@ -146,7 +149,7 @@ async fn a_stream_of_rejections_does_not_starve_a_distant_node() {
     let unsent = payments(&devnet, DEV_KEYS[1], TOO_LOW, 1, 0);
     let price = devnet.client.rpc::<U128>("eth_gasPrice", json!([])).await.unwrap().to();
     for (key, (delay_ms, count)) in DEV_KEYS[2..].iter().zip([(30, 40), (150, 12), (500, 6)]) {
-        let raws = payments(&devnet, *key, price, count, 0);
+        let raws = payments(&devnet, *key, price, count + SPARE_SENDS, 0);
         set_fault(&devnet, "rpc-1", Some(Fault::SlowLink { delay_ms, except: [].into() })).await;
         let keep_resending = async |lane| {
             tokio::time::sleep(Duration::from_millis(130) * lane).await;
@@ -156,12 +159,17 @@ async fn a_stream_of_rejections_does_not_starve_a_distant_node() {
         };
         let send_each_once = async {
             assert_eq!(send_until_settled(&devnet, "rpc-2", &unsent).await, [Some(REJECTED)]);
-            let mut errors = Vec::new();
-            for raw in raws.chunks(1) {
+            let (mut errors, mut unsent) = (Vec::new(), raws.chunks(1));
+            let mut judged = 0;
+            while judged < count {
                 let began = Instant::now();
+                let raw = unsent.next().expect("more of the sends are accepted");
                 let error = send(&devnet, "rpc-1", raw).await[0];
                 // Over the slowest link, a send has only a few of its 8 s to spare.
-                errors.extend(error.filter(|it| *it != IN_DOUBT || !has_stalled_since(began)));
+                if error != Some(IN_DOUBT) || !excuses("a send in doubt", began) {
+                    errors.extend(error);
+                    judged += 1;
+                }
             }
             errors
         };

@@ -84,6 +84,17 @@ impl Run {
     }
 }
 
+/// A chain's first second store is whichever place a replica finds first. No other bare folder may
+/// become a store, and none beside a real second store.
+fn is_second_store_bare(world: &World) -> bool {
+    let taken =
+        |side: Side| world.hosts.iter().filter(|it| it.mounts[side as usize].bare.has_id()).count();
+    assert_eq!(taken(Side::First), 0, "a bare folder has become the first store");
+    let seconds = taken(Side::Second) + world.second.iter().filter(|it| it.has_id()).count();
+    assert!(seconds <= 1, "a bare folder has become a second store beside another");
+    taken(Side::Second) == 1
+}
+
 /// Once the faults stop, the history that the operator confirms gets the lease, and keeps it.
 async fn choose_a_chain(world: Shared) {
     let heal = |world: &mut World| {
@@ -119,13 +130,13 @@ async fn choose_a_chain(world: Shared) {
         }
     };
     round(&running).await;
+    let is_second_bare = is_second_store_bare(&world.borrow());
     let is_unnamed =
         |it: &&usize| !world.borrow().named.contains(&world.borrow().hosts[**it].timeline);
     let Some(&host) = running.iter().rfind(is_unnamed) else { return };
     let timeline = world.borrow().hosts[host].timeline;
     let needed = |world: &World| {
-        let has_taken_a_bare_one = world.hosts.iter().any(|it| it.mounts[1].bare.has_id());
-        let gone = world.leases.gone.or(has_taken_a_bare_one.then_some(Side::Second));
+        let gone = world.leases.gone.or(is_second_bare.then_some(Side::Second));
         // With no lease to wait out, a new history needs the word about the old hosts.
         let stores = SIDES.into_iter().filter_map(|it| world.real_store(it));
         let mut stores = stores.filter(Bucket::has_id);

@@ -174,7 +174,9 @@ async fn an_empty_place_gives_no_lease_whenever_it_takes_that_of_a_store() {
                 break;
             }
             // A new second store is empty too, so either place may become it, but never both.
-            let may_be_new = side == Side::Second && !grants(&mount.real, own).await;
+            let has_no_second = matches!(due, FirstLease | LateEpoch | UpgradeFrom0_5);
+            let may_be_new =
+                side == Side::Second && has_no_second && !grants(&mount.real, own).await;
             mount.unmount(0..0);
             run(own, &mut tenure, &mounts, LENGTH).await;
             let is_only = may_be_new && !grants(&mount.real, own).await;
