@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import type { TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Hex, toHex } from "viem";
-import { type Chain, ask, kill, sign, signal, startChain } from "./chain.ts";
+import { type Chain, ask, sign, signal, startChain } from "./chain.ts";
 import { wallet, withdrawing } from "./chain.ts";
 import { knownIssues, need } from "./expected.ts";
 
@@ -37,40 +37,6 @@ async function whilePaying(chain: Chain, work: () => Promise<unknown>) {
 }
 
 knownIssues("deadlines", {
-  async "blocks_lost names no block that commits"(t) {
-    const chain = await startWithLimit(t, "2s", "15s", "40s");
-    const { id } = await chain.bank("bank-03", "allocate", "5", "--to=bank-02", "--drawer=any");
-    await chain.bank("bank-02", "accept", id);
-    const allocations = [await chain.allocate("5"), id];
-    await sleep(6000);
-    await sleep(2200 - (Date.now() % 2000));
-    const [, second] = await Promise.all(
-      allocations.map((it, i) => chain.send(wallet(i), withdrawing(it))),
-    );
-    const blockOfSecond = async () => Number((await chain.status(second, /proposed/)).blockNumber);
-    const block = await blockOfSecond();
-    await sleep(2500);
-    await chain.operator("freezeBank", { bank: "bank-01" });
-    await sleep(3500);
-    need((await blockOfSecond()) === block, "the second leg to stay in its block");
-    await chain.operator("freezeBank", { bank: "bank-03" });
-    const first = Number((await chain.updates("blocks_lost")).at(-1).blockNumber);
-    assert.ok(first >= block, `the leg was in block ${block}, and the update starts at ${first}`);
-  },
-
-  async "a longer limit does not move an expired payment's finalBy"(t) {
-    const chain = await startChain(t, { "proof-latency": "1s", "settle-within": "8s" });
-    await kill(chain.nodes("prover"));
-    const hash = await chain.send(wallet(0));
-    await chain.operator("amend", { settleWithinMs: toHex(60_000) });
-    await sleep(14_000);
-    const before = await chain.status(hash, /expired/);
-    await chain.operator("amend", { settleWithinMs: toHex(600_000) });
-    await sleep(1500);
-    const moved = (await chain.status(hash, /expired/)).finalBy - before.finalBy;
-    assert.ok(!(moved > 0), `it moved by ${moved} ms`);
-  },
-
   async "an amendment that lengthens both the proofs and the limit expires nothing"(t) {
     const chain = await startWithLimit(t, "2s", "5s", "10s");
     await chain.pay(wallet(0));

@@ -133,8 +133,13 @@ impl Deadlines {
 
     /// The last time at which that transaction can commit. `now_ms` is this heartbeat's time, after
     /// which the operator may have set a longer limit.
+    ///
+    /// Only the last two limits are kept. So once one has grown, that time is no longer known for what
+    /// had expired by the last change.
     pub fn final_by_ms(&self, position: Position, accepted_ms: u64, now_ms: u64) -> Option<u64> {
+        let is_forgotten = self.limit.shorter.is_some() && accepted_ms < self.limit.least_mark_ms;
         let is_promised = self.mark_ms.is_some()
+            && !is_forgotten
             && accepted_ms < now_ms.saturating_add(LONGER_LIMIT_NOTICE_MS)
             && !self.spares(position, accepted_ms);
         let within_ms = self.limit.within_ms_for(accepted_ms).filter(|_| is_promised)?;
@@ -229,6 +234,18 @@ mod tests {
                 assert_eq!(told_ms.map(|ms| ms + 1), passed_ms);
             }
         }
+    }
+
+    #[test]
+    fn no_longer_limit_gives_an_expired_transaction_a_later_time() {
+        // It was accepted at 0 under a limit of 8, which grew to 60 at 1, and to 600 at 15.
+        let told_ms = [(8, 1, 0, 60), (60, 15, 6, 600)].map(|(old_ms, at_ms, mark_ms, new_ms)| {
+            let shorter = Some(ShorterLimit { within_ms: old_ms, until_ms: at_ms + 5 });
+            let limit = Limit { within_ms: Some(new_ms), shorter, least_mark_ms: mark_ms };
+            let deadlines = Deadlines { limit, mark_ms: Some(6), ..Deadlines::default() };
+            deadlines.final_by_ms(Position(0), 0, 15)
+        });
+        assert_eq!(told_ms, [Some(8), None]);
     }
 
     #[test]

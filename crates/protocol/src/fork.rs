@@ -158,6 +158,9 @@ pub enum Fork {
     /// that it proves to have been final. Before, each search could only add to what was spared, and
     /// a spared transaction expired if it was still waiting where the spared records ended.
     Grants,
+    /// The update for a loss that starts at a kept order names the block which has that order. Before, it
+    /// named the block before that too.
+    LossSparesClosedBlocks,
 }
 
 impl Fork {
@@ -222,6 +225,7 @@ impl Fork {
             Self::RetiredBanksRejoin => 7,
             Self::RefusedNonceBlocks => 7,
             Self::Grants => 7,
+            Self::LossSparesClosedBlocks => 7,
         }
     }
 }

@@ -118,10 +118,17 @@ impl Ledger {
     /// Tells the operator that the blocks are lost which have the list's entries from `index` on.
     fn tell_loss(&mut self, index: u64, cause: LossCause, tables: &mut dyn Tables) {
         if self.has(Fork::LossesAreTold) {
-            let [first_block, last_block] = [index + 1, u64::MAX].map(|end| {
-                let opened = self.holds.list.range(0..end).filter_map(Listed::end_ms).count();
-                self.head.number + opened.max(1) as u64
-            });
+            let list = &self.holds.list;
+            let opened = |end| list.range(0..end).filter_map(Listed::end_ms).count() as u64;
+            // A kept order that follows a block's close is the next block's.
+            let last_edge = list.edges().take_while(|(at, _)| *at < index).last();
+            let has_closed = last_edge.is_some_and(|(_, it)| it.end_ms().is_none());
+            let first = match has_closed && self.has(Fork::LossSparesClosedBlocks) {
+                true => opened(index) + 1,
+                false => opened(index + 1).max(1),
+            };
+            let [first_block, last_block] =
+                [first, opened(u64::MAX).max(first)].map(|it| self.head.number + it);
             let about = About::Loss { first_block, last_block, cause };
             self.tell(Party::Operator, Kind::BlocksLost, 0, about, tables);
         }

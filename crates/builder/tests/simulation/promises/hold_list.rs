@@ -369,8 +369,11 @@ impl HoldList {
     }
 
     fn expect_update(&mut self, index: usize, cause: LossCause) {
-        let [first_block, last_block] = [index + 1, self.entries.len()]
-            .map(|len| self.block_at(len).max(self.block_at(self.head) + 1));
+        // A block that has closed before the loss can still commit.
+        let closing = (self.head..index).rfind(|it| self.entries[*it].question.closing().is_some());
+        let intact = self.block_at(closing.unwrap_or(self.head));
+        let first_block = self.block_at(index + 1).max(intact + 1);
+        let last_block = self.block_at(self.entries.len()).max(first_block);
         self.untold.push(About::Loss { first_block, last_block, cause });
     }
 
