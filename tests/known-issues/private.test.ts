@@ -112,18 +112,6 @@ knownIssues("a private chain", {
     assert.ok(!(error && isReady), `it is ready, and a new token gets: ${error?.message}`);
   },
 
-  async "a bank's feed of the same final blocks does not change"(t) {
-    const chain = await startPrivate(t);
-    await chain.register(ALICE);
-    await chain.payAs(ALICE, { to: addressOf(BOB) });
-    const query = [{ bank: addressOf(BANK), direction: "in" }];
-    const count = async () =>
-      (await chain.read("kestrel_getTransfers", query, await chain.token(BANK))).transfers.length;
-    const before = await count();
-    await chain.register(BOB);
-    assert.equal(await count(), before, "a later registration added an incoming payment");
-  },
-
   async "an outage of Harrowgate does not end a bank's subscription"(t) {
     const chain = await startPrivate(t, { rpcs: "2" });
     await chain.register(ALICE);

@@ -7,7 +7,7 @@
 //! | --- | --- | --- |
 //! | `sent` | The sender, its next nonce at the time, the block's number and a refusal's index | [`Sent`] |
 //! | `transfers` | Either party, the block's number and an index | [`Paid`] |
-//! | `banks` | The same, with either party's bank | [`Paid`] |
+//! | `banks` | The same, with either party's bank | [`OfBank`] |
 //! | `refused` | A refused transaction's hash | Its block's number |
 //! | `blocks` | `extent` | The [`Extent`] |
 //! | | `h` and a number | The block's hash and time |
@@ -77,6 +77,28 @@ pub struct Paid {
     pub amount: U256,
     pub token: Option<Address>,
     pub purpose: Purpose,
+}
+
+/// A transfer, as a bank's listing has it.
+#[derive(Serialize, Deserialize)]
+struct OfBank {
+    paid: Paid,
+    /// Whether the payer and the payee were that bank's at the time.
+    #[serde(deserialize_with = "or_both")]
+    were_own: [bool; 2],
+}
+
+/// The rows of earlier builds end before it.
+fn or_both<'a, D: serde::Deserializer<'a>>(from: D) -> std::result::Result<[bool; 2], D::Error> {
+    Ok(Deserialize::deserialize(from).unwrap_or([true; 2]))
+}
+
+impl Entry for OfBank {
+    const IS_BY_BLOCK: bool = true;
+
+    fn hash(&self) -> TxHash {
+        self.paid.hash
+    }
 }
 
 impl Entry for Sent {
@@ -198,13 +220,17 @@ impl WalletIndex {
     }
 
     /// The transfers of the wallets that had the listing's address as their bank at the time.
+    /// `shows` is also told whether the payer and the payee did.
     pub fn transfers_of_bank(
         &self,
         listing: &Listing,
         head: u64,
-        shows: impl Fn(&Paid) -> bool,
+        shows: impl Fn(&Paid, [bool; 2]) -> bool,
     ) -> Result<Page<Paid>> {
-        self.page(BANKS, listing, head, shows)
+        let Page { entries, cursor, end_cursor, oldest_block, last_block } =
+            self.page(BANKS, listing, head, |it: &OfBank| shows(&it.paid, it.were_own))?;
+        let entries = entries.into_iter().map(|it| it.paid).collect();
+        Ok(Page { entries, cursor, end_cursor, oldest_block, last_block })
     }
 
     fn page<T: Entry>(
@@ -316,16 +342,22 @@ fn add_transfers(
         let (hash, mut purpose_of) = (block.txs[tx].hash, purposes(block, tx));
         for ((_, transfer), index) in transfers.iter().zip(&mut indexes) {
             let (Transfer { from, to, amount, token }, purpose) = (*transfer, purpose_of(transfer));
-            let row = encode(&Paid { hash, number, timestamp, from, to, amount, token, purpose });
-            let owners = [(TRANSFERS, [from, to].map(Some)), (BANKS, [from, to].map(&bank_of))];
-            for (table, [first, second]) in owners {
-                for owner in first.into_iter().chain(second.filter(|it| Some(*it) != first)) {
-                    let key = key(&[&owner[..], &number.to_be_bytes(), &index.to_be_bytes()]);
-                    batch.insert(table, key, row.clone());
-                }
+            let paid = Paid { hash, number, timestamp, from, to, amount, token, purpose };
+            let key = |it: Address| key(&[&it[..], &number.to_be_bytes(), &index.to_be_bytes()]);
+            let (row, banks) = (encode(&paid), [from, to].map(&bank_of));
+            for wallet in distinct([from, to].map(Some)) {
+                batch.insert(TRANSFERS, key(wallet), row.clone());
+            }
+            for bank in distinct(banks) {
+                let were_own = banks.map(|it| it == Some(bank));
+                batch.insert(BANKS, key(bank), encode(&OfBank { paid: paid.clone(), were_own }));
             }
         }
     }
+}
+
+fn distinct([first, second]: [Option<Address>; 2]) -> impl Iterator<Item = Address> {
+    first.into_iter().chain(second.filter(|it| Some(*it) != first))
 }
 
 fn add_refusal(batch: &mut Batch, block: &Block, index: u32, refusal: &Refusal) {
@@ -347,4 +379,14 @@ fn may_have_ended(rows: &Rows, refusal: &Refusal, oldest: u64, first: &Recording
     let is_long_spent = || oldest > 1 && tx.nonce < first.parent.account(tx.sender).nonce;
     Ok(spender.map_or_else(is_long_spent, |hash| hash == tx.hash)
         || rows.get::<u64>(REFUSED, &tx.hash[..])?.is_some_and(|number| number >= oldest))
+}
+
+#[test]
+fn a_banks_row_of_an_earlier_build_counts_both_parties() {
+    let (from, to, purpose) =
+        (Address::ZERO, Address::ZERO, Purpose { leg: None, reference: None });
+    let (hash, amount) = (TxHash::ZERO, U256::ZERO);
+    let paid = Paid { hash, number: 1, timestamp: 2, from, to, amount, token: None, purpose };
+    let read: OfBank = decode(&encode(&paid)).unwrap();
+    assert_eq!((read.paid, read.were_own), (paid, [true; 2]));
 }

@@ -142,13 +142,13 @@ impl Transfers {
     /// It takes into account at least the blocks up to `needed`.
     pub fn page(&self, api: &Api, needed: u64) -> Result<Page<Paid>> {
         let Self { ref listing, is_of_bank, direction } = *self;
-        let shows = move |paid: &Paid, is_own: &dyn Fn(Address) -> bool| match direction {
-            None => is_own(paid.from) || is_own(paid.to),
-            Some(Direction::In) => paid.from != paid.to && is_own(paid.to),
-            Some(Direction::Out) => paid.from != paid.to && is_own(paid.from),
+        let shows = move |paid: &Paid, [is_from_own, is_to_own]: [bool; 2]| match direction {
+            None => is_from_own || is_to_own,
+            Some(Direction::In) => paid.from != paid.to && is_to_own,
+            Some(Direction::Out) => paid.from != paid.to && is_from_own,
         };
         if !is_of_bank {
-            let shows = |paid: &Paid| shows(paid, &|it| it == listing.wallet);
+            let shows = |it: &Paid| shows(it, [it.from, it.to].map(|it| it == listing.wallet));
             return read(&api.blocks, needed, |index, view| {
                 index.transfers(listing, view.head_number(), shows)
             });
@@ -163,7 +163,9 @@ impl Transfers {
             let rights = Rights { state, recovery: api.sync.data.ledger_forced_s() };
             allowed = check_bank(rights, listing.wallet, api.request.viewer);
             let is_own = |it| rights.bank_of(it).is_some_and(|(bank, _)| bank == listing.wallet);
-            let shows = |paid: &Paid| shows(paid, &is_own);
+            let shows = |paid: &Paid, [was_from, was_to]: [bool; 2]| {
+                shows(paid, [was_from && is_own(paid.from), was_to && is_own(paid.to)])
+            };
             allowed.as_ref().or(Err(PastError::Lacking))?;
             index.transfers_of_bank(listing, view.head_number(), shows)
         });

@@ -321,6 +321,27 @@ async fn a_bank_that_is_its_own_wallet_can_send_its_rejoining_and_nothing_else()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wallet_that_registers_adds_nothing_to_a_banks_feed_of_earlier_blocks() {
+    let chain = Chain::start().await;
+    let [me, other] = [Me, Other].map(Party::wallet);
+    let counts = async || {
+        let count = async |direction| {
+            let query = json!([{ "bank": Bank.address(), "direction": direction }]);
+            let page = Bank.at(&chain.rpc).call("kestrel_getTransfers", query).await.unwrap();
+            page["transfers"].as_array().unwrap().len()
+        };
+        [count("in").await, count("out").await]
+    };
+    assert!(chain.act(Bank, Me.consents(Bank, 0, 0)).await);
+    chain.commit([me.pay(0, other.address, 1), other.pay(0, me.address, 2)]).await;
+    assert_eq!(counts().await, [1, 1]);
+    assert!(chain.act(Bank, Other.consents(Bank, 0, 0)).await);
+    assert_eq!(counts().await, [1, 1]);
+    chain.commit([me.pay(1, other.address, 3)]).await;
+    assert_eq!(counts().await, [2, 2]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_banks_feed_has_the_transfers_of_the_wallets_that_it_has_now() {
     let chain = Chain::start().await;
     let [me, other, payer] = [Me, Other, Payer].map(Party::wallet);
