@@ -11,4 +11,4 @@ An old store that met a test chain once also kept that chain's `not paid` for a 
 
 **Fix.** Each record names its genesis. Only one that does not shows that a store is old, and one that names another chain is an error. A `paid` with no genesis is always looked up. The store is checked after each write, and before anything is done on it.
 
-**Test.** None is in the suites yet. The tester's scripts showed the double payment and the adopted `paid` before the fix, and neither after it.
+**Tests.** "a volume that goes during a payment leaves no store in its mount point" and "a store that names no chain opens, and pays nothing again" in `tests/clients/stores.test.ts`.

@@ -10,4 +10,4 @@
 
 **Fix.** The nonce's record names the attempt's key, which must hold that hash. Writing the two in the other order would let a second process send an attempt whose nonce has no record.
 
-**Test.** None is in the suites yet. The tester's script paid twice before the fix, and gets `StoreIsBehind` after it.
+**Test.** "a copy that has a payment's nonce and not its attempt pays nothing" in `tests/clients/stores.test.ts`.

@@ -72,7 +72,9 @@ for (const library of ["viem", "web3"] as const) {
     const { first, second } = await net.whilePaused("builder", async () => {
       const first = pay(library, [bad], url);
       await eventually("the withdrawal", () => sends === 1);
-      const second = pay(library, [transfer("behind")], url);
+      // Its program is new, so it waits out any earlier one's attempts before it signs again.
+      const behind = { ...transfer("behind"), timeoutMs: 2 * PATIENCE_MS };
+      const second = pay(library, [behind], url);
       await eventually("the transfer", () => sends === 2);
       return { first, second };
     });
@@ -204,6 +206,12 @@ for (const library of ["viem", "web3"] as const) {
     assert.equal(await received(), 1);
   });
 }
+
+test("two equal payments that a Python wallet has built are not both paid", async () => {
+  const { key, to, received } = await newWallet();
+  const ends = await net.run("python", "tests/clients/web3_building.py", net.url, key, to);
+  assert.deepEqual([ends, await received()], ["paid,not paid", 100]);
+});
 
 test("forked Python workers share no socket and no lock with their parent", async (t) => {
   const { key, store, to, received } = await newWallet();

@@ -1,11 +1,20 @@
 // A `Payer` whose store is empty, old, a copy, or another wallet's or chain's.
 
 import assert from "node:assert/strict";
-import { cpSync } from "node:fs";
+import {
+  cpSync,
+  existsSync,
+  mkdirSync,
+  readFileSync,
+  readdirSync,
+  renameSync,
+  rmSync,
+} from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 import { Connection } from "kestrel-client";
 import { FolderStore } from "kestrel-client/folder";
-import { keccak256, toHex } from "viem";
+import { keccak256, parseTransaction, toHex, zeroHash } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
 import { PATIENCE_MS, eventually, post, request, startDevnet } from "../devnet.ts";
 import { type Asked, forward, serve } from "./proxy.ts";
@@ -38,6 +47,34 @@ for (const library of ["viem", "web3"] as const) {
     }
     await assert.rejects(payerOf(key, store).createStore(), { name: "WrongStore" });
     assert.equal(await received(), 1);
+  });
+
+  test(`${library}: a volume that goes during a payment leaves no store in its mount point`, async (t) => {
+    const { pay, transfer, received, store } = await newWallet();
+    assert.deepEqual(await pay(library, [transfer("a")]), ["paid"]);
+    const url = await serve(t, (asked) => {
+      if (isSend(asked) && !existsSync(`${store}-volume`)) {
+        renameSync(store, `${store}-volume`);
+        mkdirSync(store);
+      }
+      return forward(net.url, asked);
+    });
+    assert.deepEqual(await pay(library, [transfer("b")], url), ["WrongStore"]);
+    assert.deepEqual(await pay(library, [transfer("a")]), ["WrongStore"]);
+    assert.deepEqual(await pay(library, [transfer("b")], net.url, `${store}-volume`), ["paid"]);
+    assert.equal(await received(), 2);
+  });
+
+  test(`${library}: a copy that has a payment's nonce and not its attempt pays nothing`, async () => {
+    const { pay, transfer, received, store } = await newWallet();
+    assert.deepEqual(await pay(library, [transfer("a")]), ["paid"]);
+    for (const path of readdirSync(store).map((name) => join(store, name))) {
+      if (readFileSync(path, "utf8").includes("terms")) rmSync(path);
+    }
+    assert.deepEqual(
+      [await pay(library, [transfer("a")]), await received()],
+      [["StoreIsBehind"], 1],
+    );
   });
 
   test(`${library}: a store that names no chain opens, and pays nothing again`, async () => {
@@ -79,6 +116,11 @@ for (const library of ["viem", "web3"] as const) {
     assert.equal(await pay("made", otherChain.url), "0 WrongStore");
     for (const id of ["made", "sent", "unsent", "new"]) assert.equal(await pay(id), "0 paid");
     assert.equal(await pay("failed"), "0 expired");
+    // What another chain has said is no verdict here, even once the store is named.
+    await save("0 theirs", { hash: zeroHash, blockNumber: "1" });
+    assert.equal(await pay("tried", otherChain.url), "0 paid");
+    await payerOf(key, folder).createStore();
+    for (const id of ["theirs", "tried"]) assert.equal(await pay(id), "0 WrongStore");
     const count = request("eth_getTransactionCount", account.address, "pending");
     assert.equal((await post(net.url, count)).result, "0x4");
   });
@@ -110,5 +152,38 @@ for (const library of ["viem", "web3"] as const) {
     });
     const ends = await pay(library, [transfer("a")], overtaking, `${store}-copy`);
     assert.deepEqual([...ends, await received()], ["unknown", 1]);
+  });
+
+  test(`${library}: a copy of the store waits out an unseen attempt behind a refused nonce`, async (t) => {
+    const { start, pay, transfer, received, store } = await newWallet();
+    cpSync(store, `${store}-copy`, { recursive: true });
+    const bad = withdraw("too much", await net.allocate("1"));
+    const rent = { ...transfer("rent"), acceptWithinMs: 20_000 };
+    let [isAccepted, unseen]: [boolean, Asked?] = [false];
+    const url = await serve(t, async (asked) => {
+      if (isSend(asked) && parseTransaction(asked.params[0]).nonce)
+        return ((unseen = asked), "hang");
+      const reply = await forward(net.url, asked);
+      // Otherwise the rent would not be signed until the withdrawal had its answer.
+      reply.headers.delete("kestrel-stale");
+      isAccepted ||= isSend(asked) && Boolean((await reply.clone().json()).result);
+      return reply;
+    });
+    const { first } = await net.whilePaused("builder", async () => {
+      const first = pay(library, [bad], url);
+      await eventually("the withdrawal", () => isAccepted);
+      const old = start(library, [rent], url);
+      await eventually("the rent", () => unseen);
+      old.kill("SIGKILL");
+      return { first };
+    });
+    assert.deepEqual(await first, ["allocation_insufficient"]);
+
+    // No one of these calls lasts as long as the wait.
+    const payAtCopy = (payment: object) => pay(library, [payment], net.url, `${store}-copy`);
+    const isPaid = async () => (await payAtCopy({ ...rent, timeoutMs: 10_000 }))[0] === "paid";
+    await eventually("the copy's payment", isPaid);
+    await forward(net.url, unseen!);
+    assert.deepEqual([await payAtCopy(transfer("next")), await received()], [["paid"], 2]);
   });
 }

@@ -4,52 +4,14 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Connection, Payer, type Store, StoreIsBehind } from "kestrel-client";
-import { createPublicClient, http, parseTransaction } from "viem";
+import { createPublicClient, http } from "viem";
 import { GATEWAY } from "../../examples/typescript/kestrel.ts";
 import { PAYEE } from "../clients/fixtures.ts";
-import { type Asked, forward, serve } from "../clients/proxy.ts";
 import { eventually } from "../devnet.ts";
 import { ask, kill, ready, startChain, wallet, withdrawing } from "./chain.ts";
 import { knownIssues, need } from "./expected.ts";
 
-const storeOf = (saved = new Map<string, string>()): Store => ({
-  get: async (key) => saved.get(key),
-  add: async (key, value) => saved.get(key) ?? (saved.set(key, value), value),
-});
-
 knownIssues("clients", {
-  async "firstNonce keeps a quick failover to an old copy of the store from paying twice"(t) {
-    const chain = await startChain(t, { "proof-latency": "1s", "settle-within": "8s" });
-    const [account, saved] = [wallet(0), new Map<string, string>()];
-    let delayed: Asked | undefined;
-    const slow = await serve(t, (asked) => {
-      const isSend = asked.method.startsWith("eth_sendRawTransaction");
-      if (!isSend || parseTransaction(asked.params[0]).nonce !== 1)
-        return forward(chain.url, asked);
-      delayed = asked;
-      return "reset";
-    });
-    const old = new Payer(new Connection(slow), account, storeOf(saved), { firstNonce: 0 });
-    await old.createStore();
-    const [copy, rent] = [storeOf(new Map(saved)), { to: PAYEE, value: 100n } as const];
-    // The first payment expires, and so frees its nonce while the second is on its way.
-    await kill(chain.nodes("prover"));
-    await old.pay("other", { to: wallet(1).address, value: 1n }, { timeoutMs: 2000 });
-    await old.pay("rent", rent, { timeoutMs: 2000 });
-    await sleep(8000);
-    chain.start(chain.nodes("prover"));
-    const nonce = () => chain.read("eth_getTransactionCount", [account.address, "pending"]);
-    await eventually("a free nonce", async () => (await nonce()) === "0x0");
-
-    const next = new Payer(new Connection(chain.url), account, copy, { firstNonce: 0 });
-    await next.pay("rent", rent).catch((error) => need(error instanceof StoreIsBehind, error));
-    await forward(chain.url, need(delayed, "a send with the second nonce"));
-    await chain.pay(wallet(2), { to: wallet(1).address });
-    const paid = BigInt(await chain.read("eth_getBalance", [PAYEE, "latest"]));
-    assert.ok(paid <= 100n, `the payee has ${paid} of 100`);
-  },
-
   async "stock ethers outlives a failed poll on a WebSocket"(t) {
     const chain = await startChain(t, { rpcs: "2" });
     await kill(chain.nodes("prover"));

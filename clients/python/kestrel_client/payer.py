@@ -65,8 +65,8 @@ class Payer:
 
     :param first_nonce: The wallet's nonce when the store was made, if nothing else signs with its
         key. The payer then raises `StoreIsBehind`, where an old copy of the store would pay again.
-        Start on a copy only once the last payer's attempts can no longer be accepted or queued,
-        since none shows.
+        Stop the last payer before you use a copy. If a refusal has freed the next nonce, the payer
+        waits until that one's attempts can no longer be accepted or queued, since none shows.
     """
 
     def __init__(
@@ -150,10 +150,10 @@ class Payer:
     def _sign(self, order: Order, key: str, outbid: int | None) -> Entry:
         """A payment whose estimate fails ends there."""
         ask = partial(self._ask, order)
+        within_s = order.given.get("accept_within_s", ACCEPT_WITHIN_S)
 
         def entries() -> dict[str, Any]:
-            limit = time.time() + order.given.get("accept_within_s", ACCEPT_WITHIN_S)
-            return {"accessList": accept_before(limit)}
+            return {"accessList": accept_before(time.time() + within_s)}
 
         def check(nonce: str) -> None:
             if self._nonces:
@@ -161,7 +161,7 @@ class Payer:
 
         terms = order.terms
         try:
-            filled = ask("eth_fillTransaction", terms | entries())["tx"]
+            fill = ask("eth_fillTransaction", terms | entries())
         except NodeError as error:
             if not (reason := fault_in(error)):
                 raise
@@ -169,7 +169,14 @@ class Payer:
             if self._nonces:
                 check(ask("eth_getTransactionCount", terms["from"], "pending"))
             return {"reason": reason}
+        filled, refusals = fill["tx"], fill.get("refusals")
         check(filled["nonce"])
+        nonce = int(filled["nonce"], 16)
+        if wait_s := self._nonces and self._nonces.seconds_until_safe(nonce, refusals, within_s):
+            time.sleep(min(wait_s, order.left_s))
+            if not order.left_s:
+                raise KestrelError("it is waiting out any attempt behind its wallet's last refusal")
+            return self._sign(order, key, outbid)
         # The fill may have waited for longer than an attempt lasts.
         transaction: Any = {name: int(filled[name], 16) for name in FILLED} | entries()
         if transaction["gas"] > order.given.get("most_gas", math.inf):
@@ -183,7 +190,7 @@ class Payer:
         transaction |= {"value": int(terms["value"], 16), "data": terms["data"]}
         signed = as_hex(self._account.sign_transaction(transaction).raw_transaction)
         if self._nonces:
-            self._nonces.save(transaction["nonce"], hash_of(signed), key)
+            self._nonces.save(nonce, hash_of(signed), key)
         return {"signed": signed, "hash": hash_of(signed), "tip": str(tip)}
 
 

@@ -10,6 +10,7 @@ from web3.providers import JSONBaseProvider
 from web3.types import RPCEndpoint, RPCResponse
 
 from kestrel_client.connection import Connection
+from kestrel_client.contracts import WalletContract
 from kestrel_client.entries import with_deadline
 from kestrel_client.errors import NodeError
 
@@ -46,12 +47,13 @@ class Deadlines(Web3Middleware):
 def kestrel_wallet(account: LocalAccount, target: Connection | str) -> Web3:
     """A client that signs for `account`, with all that this package adds.
 
-    That is its provider, `accept_before` in each transaction and, if it is given a URL, the
-    account's tokens for a private chain.
+    That is its provider, `accept_before` in each transaction that it sends or builds and, if it is
+    given a URL, the account's tokens for a private chain.
     """
     connection = Connection(target, viewer=account) if isinstance(target, str) else target
     w3 = Web3(KestrelProvider(connection))
     w3.middleware_onion.inject(SignAndSendRawMiddlewareBuilder.build(account), layer=0)
     w3.middleware_onion.add(Deadlines)
+    w3.eth.set_contract_factory(WalletContract)
     w3.eth.default_account = account.address
     return w3

@@ -2,12 +2,17 @@
 //
 // Each attempt's hash and key are saved under its nonce, before the attempt itself. So if the transaction
 // before the next nonce is an attempt that the store has, it has all that was signed up to then.
+//
+// That misses an attempt which is still on its way. It does no harm if it has the next nonce, since only
+// one transaction can. It has a later one only if a refusal has freed the next nonce since it was signed.
 
 import { CallersError, type Hex, KestrelError } from "./errors.ts";
 import type { Store } from "./store.ts";
 
 /** With these, a transaction does not have its nonce. */
 const FREE = ["refusing", "refused", "expired"];
+/** How long the chain keeps a transaction that waits behind a free nonce. */
+const QUEUED_MS = 30_000;
 
 export class StoreIsBehind extends CallersError {
   override name = "StoreIsBehind";
@@ -24,6 +29,11 @@ export class StoreIsBehind extends CallersError {
 export class NonceIsFree extends KestrelError {}
 
 export class Nonces {
+  /** Whoever used another copy of the store had stopped by then. */
+  #beganMs?: number;
+  /** The lowest nonce that was free and had never been refused. No earlier attempt has a higher one. */
+  #untouched = Infinity;
+
   constructor(
     private readonly store: Store,
     private readonly address: Hex,
@@ -44,6 +54,20 @@ export class Nonces {
     }
     if (place === 0) throw new StoreIsBehind(nonce - 1);
     throw new NonceIsFree(`no transaction of this store has nonce ${nonce - 1} now`);
+  }
+
+  /**
+   * How long a payer that has since stopped may still have a live attempt past this nonce.
+   * `refusals` is the fill's, which changes with each refusal.
+   */
+  async msUntilSafe(nonce: number, refusals: Hex | undefined, acceptWithinMs: number) {
+    const began = (this.#beganMs ??= Date.now());
+    if (!refusals) this.#untouched = Math.min(this.#untouched, nonce);
+    const leftAfter = (ms: number) => Math.max(0, ms + acceptWithinMs + QUEUED_MS - Date.now());
+    if (nonce >= this.#untouched || !leftAfter(began)) return 0;
+    // Otherwise a program that starts anew for each call might never get to the end of its wait.
+    const key = `freed ${this.address.toLowerCase()} ${nonce} ${refusals}`;
+    return leftAfter(Math.min(began, Number(await this.store.add(key, `${Date.now()}`))));
   }
 
   async save(nonce: number, hash: Hex, key: string) {

@@ -3,7 +3,7 @@
 
 import type { Connection, Settling } from "./connection.ts";
 import { ACCEPT_WITHIN_MS, acceptBefore } from "./entries.ts";
-import { CallersError, Code, type Hex, NodeError } from "./errors.ts";
+import { CallersError, Code, type Hex, KestrelError, NodeError } from "./errors.ts";
 import { type Entry, type Event, type State, paying } from "./machine.ts";
 import { NonceIsFree, Nonces } from "./nonces.ts";
 import { PASSING, type Reason } from "./reasons.ts";
@@ -11,7 +11,7 @@ import { hashOf } from "./sends.ts";
 import { Owner, type Store } from "./store.ts";
 import { type Payment, type Terms, termsOf } from "./terms.ts";
 import type { Verdict } from "./verdicts.ts";
-import { type Limited, unlessAborted, within } from "./waits.ts";
+import { type Limited, sleep, unlessAborted, within } from "./waits.ts";
 
 export interface Paying extends Settling {
   /** How soon the chain must accept each attempt. The default is 60,000. */
@@ -69,8 +69,9 @@ export class Payer {
 
   /**
    * `firstNonce` is the wallet's nonce when the store was made, if nothing else signs with its key.
-   * The payer then throws `StoreIsBehind`, where an old copy of the store would pay again. Start on a
-   * copy only once the last payer's attempts can no longer be accepted or queued, since none shows.
+   * The payer then throws `StoreIsBehind`, where an old copy of the store would pay again. Stop the
+   * last payer before you use a copy. If a refusal has freed the next nonce, the payer waits until that
+   * one's attempts can no longer be accepted or queued, since none shows.
    */
   constructor(
     private readonly connection: Connection,
@@ -168,10 +169,10 @@ export class Payer {
     const statusOf = (hash: string) => ask("kestrel_getTransactionStatus", hash);
     const check = (nonce: unknown) =>
       this.#nonces && unlessAborted(this.#nonces.check(Number(nonce), statusOf), signal);
-    let tx: Record<string, Hex>;
+    let tx: Record<string, Hex>, refusals: Hex | undefined;
     try {
       const filling = ask("eth_fillTransaction", { ...terms, accessList: entries() });
-      ({ tx } = (await filling) as { tx: typeof tx });
+      ({ tx, refusals } = (await filling) as { tx: typeof tx; refusals?: Hex });
     } catch (error) {
       const reason = error instanceof NodeError ? faultIn(error) : undefined;
       if (!reason) throw error;
@@ -180,6 +181,14 @@ export class Payer {
       return { reason };
     }
     await check(tx.nonce);
+    const untilSafe = this.#nonces?.msUntilSafe(Number(tx.nonce), refusals, acceptWithinMs);
+    const waitMs = untilSafe && (await unlessAborted(untilSafe, signal));
+    if (waitMs) {
+      await sleep(waitMs, signal).catch(() => {
+        throw new KestrelError("it is waiting out any attempt behind its wallet's last refusal");
+      });
+      return this.#sign(order, key, outbid);
+    }
     if (BigInt(tx.gas) > (order.mostGas ?? Infinity)) return { reason: "estimate_failed" };
     const suggested = BigInt(tx.maxPriorityFeePerGas);
     const tip = outbid === undefined ? suggested : max(suggested, outbid, this.#highestTip) + 1n;

@@ -219,6 +219,10 @@ impl PendingBlock {
         self.execution.cross_block().price_floor(sender)
     }
 
+    pub fn refusals_if_refused(&self, sender: Address, nonce: u64) -> Option<u32> {
+        self.execution.cross_block().refusals_if_refused(sender, nonce)
+    }
+
     pub fn is_deferred(&self, sender: Address) -> bool {
         self.execution.cross_block().is_deferred(sender)
     }

@@ -105,6 +105,11 @@ impl CrossBlockState {
         self.tombstones.has(sender, nonce, hash)
     }
 
+    /// If this unspent nonce has been refused, how many of the sender's refusals are remembered.
+    pub fn refusals_if_refused(&self, sender: Address, nonce: u64) -> Option<u32> {
+        self.has_refused(sender, nonce).then(|| self.tombstones.count_of(sender))
+    }
+
     /// Whether a transaction of `sender` with this unspent nonce was refused. A price floor keeps only
     /// the highest nonce of the tombstones that it stands for, so it counts for every lower one too.
     pub(crate) fn has_refused(&self, sender: Address, nonce: u64) -> bool {

@@ -7,13 +7,13 @@ use std::sync::Arc;
 
 use alloy_consensus::{SignableTransaction, TxEnvelope, TxType, TypedTransaction};
 use alloy_eips::{BlockId, Encodable2718};
-use alloy_primitives::{Address, Bytes, Signature, U8, U128, U256};
+use alloy_primitives::{Address, Bytes, Signature, U8, U32, U128, U256};
 use kestrel_chain::CallRequest;
 use kestrel_rpc_types::{
     error::{Error, Result},
     prices::{cap_for, suggested_price, suggested_tip},
 };
-use kestrel_view::read::blocks::Blocks;
+use kestrel_view::read::{blocks::Blocks, pending::NextNonce};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -31,6 +31,9 @@ pub fn register(methods: &mut Methods) {
 struct Filled {
     raw: Bytes,
     tx: TxEnvelope,
+    /// See [`NextNonce::refusals`]. Later nonces may have been signed before the refusal.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    refusals: Option<U32>,
 }
 
 impl From<TypedTransaction> for Filled {
@@ -41,7 +44,7 @@ impl From<TypedTransaction> for Filled {
             TxEnvelope::Legacy(signed) => signed.tx().encoded_for_signing(),
             typed => typed.encoded_2718(),
         };
-        Self { raw: raw.into(), tx }
+        Self { raw: raw.into(), tx, refusals: None }
     }
 }
 
@@ -59,27 +62,31 @@ struct Named {
 async fn fill(api: Arc<Api>, params: Params) -> Result<Filled> {
     let (kind, Unsigned { request, nonce, .. }) = parse(&api.blocks, &params)?;
     let light = if request.gas.is_none() { api.light_estimate(&request).await? } else { None };
-    let (gas, nonce) = match light {
+    let (gas, NextNonce { nonce, refusals }) = match light {
         Some((pending_nonce, estimate)) => {
             api.check_legs(BlockId::pending(), estimate.legs, 0).await?;
-            (estimate.gas, nonce.unwrap_or(pending_nonce))
+            (estimate.gas, nonce.map_or(pending_nonce, NextNonce::from))
         }
         None => Box::pin(gas_and_nonce(&api, &request, nonce)).await?,
     };
-    Ok(request
+    let tx = request
         .into_transaction(kind, api.blocks.chain_id, nonce, gas)
-        .ok_or_else(|| Error::param("to", "an authorizationList needs it"))?
-        .into())
+        .ok_or_else(|| Error::param("to", "an authorizationList needs it"))?;
+    Ok(Filled { refusals: refusals.map(U32::from), ..tx.into() })
 }
 
-async fn gas_and_nonce(api: &Api, request: &CallRequest, nonce: Option<u64>) -> Result<(u64, u64)> {
-    if let Some(named) = request.gas.zip(nonce) {
-        return Ok(named);
+async fn gas_and_nonce(
+    api: &Api,
+    request: &CallRequest,
+    nonce: Option<u64>,
+) -> Result<(u64, NextNonce)> {
+    if let Some((gas, nonce)) = request.gas.zip(nonce) {
+        return Ok((gas, nonce.into()));
     }
     let api = api.after_check(BlockId::pending()).await?;
     let nonce = async {
         match nonce {
-            Some(nonce) => Ok(nonce),
+            Some(nonce) => Ok(nonce.into()),
             None => api.pending_nonce(request.from).await,
         }
     };

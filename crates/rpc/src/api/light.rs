@@ -24,7 +24,7 @@ use kestrel_view::{
         barrier::{BEHIND, CROWDED, LogBarrier},
         forecaster::{Forecaster, Outlooks},
         head_check::HeadCheck,
-        pending::{Pending, PendingAccount},
+        pending::{NextNonce, Pending, PendingAccount},
     },
 };
 
@@ -130,7 +130,7 @@ impl Api {
     pub(super) async fn light_estimate(
         &self,
         request: &CallRequest,
-    ) -> Result<Option<(u64, CallOutput)>> {
+    ) -> Result<Option<(NextNonce, CallOutput)>> {
         // While Harrowgate is away, a round would only add its wait.
         let Some(to) = request.to.filter(|_| request.is_plain() && !self.head_check.is_failing())
         else {
@@ -143,7 +143,7 @@ impl Api {
                 Err(Missed::Busy(why)) => return Err(Error::Busy(why)),
                 Err(Missed::Unavailable(why)) => return Err(Error::Unavailable(why)),
             };
-        let PendingAccount { account, is_partial, deferred_from, price_floor } = sender;
+        let PendingAccount { is_partial, deferred_from, price_floor, .. } = sender;
         let may_get_code = |address| self.txs.open.code_changes.concerns(address);
         if deferred_from.is_some()
             || price_floor.is_some()
@@ -157,7 +157,7 @@ impl Api {
             true => states.estimate_on_forecast(request).inspect(|_| self.request.mark_stale()),
         };
         let estimate = self.rounds.threads.run(estimate).await.flatten();
-        Ok(estimate.map(|estimate| (account.nonce, estimate)))
+        Ok(estimate.map(|estimate| (sender.next_nonce(), estimate)))
     }
 }
 

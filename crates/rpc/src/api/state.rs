@@ -19,7 +19,7 @@ use kestrel_rpc_types::{
 };
 use kestrel_view::read::{
     blocks::Blocks,
-    pending::{PendingAccount, PendingCopy},
+    pending::{NextNonce, PendingAccount, PendingCopy},
     reach::Source,
 };
 
@@ -192,18 +192,17 @@ impl Api {
     /// The nonce that the account's next transaction needs. Each of its transactions that waits for
     /// Harrowgate counts as one. Only running those, and everybody else's, shows whether an
     /// authorization or a creation spends more.
-    pub(super) async fn pending_nonce(&self, address: Address) -> Result<u64> {
+    pub(super) async fn pending_nonce(&self, address: Address) -> Result<NextNonce> {
         let subjects = &Subjects::nonce(address);
-        let (PendingAccount { account, is_partial, .. }, end) =
-            self.pending_account(address, subjects).await?;
-        if !is_partial {
-            return Ok(account.nonce);
+        let (first, end) = self.pending_account(address, subjects).await?;
+        if !first.is_partial {
+            return Ok(first.next_nonce());
         }
         let outlooks = self.forecast(subjects, end).await?;
         // Execution may have gone on, and a forecast that began after that lacks what it passed.
         let counted = self.pending_reads.account(address, end).await?;
         if !counted.is_partial {
-            return Ok(counted.account.nonce);
+            return Ok(counted.next_nonce());
         }
         let (least, waiting_from) = (counted.account.nonce, self.sync.progress.executed());
         let nonce = |it: &Outlook| it.raised_nonce(address, waiting_from).unwrap_or(0).max(least);
@@ -211,7 +210,7 @@ impl Api {
         if if_held != if_denied {
             return Err(unrun("some sender", "waits for Harrowgate"));
         }
-        Ok(if_held)
+        Ok(if if_held == least { counted.next_nonce() } else { if_held.into() })
     }
 }
 
@@ -259,7 +258,7 @@ async fn nonce(api: Arc<Api>, params: Params) -> Result<U64> {
     let api = api.after_check(id).await?;
     let read = async {
         match id.is_pending() {
-            true => api.pending_nonce(address).await,
+            true => Ok(api.pending_nonce(address).await?.nonce),
             false => Ok(finalized_account(&api, id, address).await?.nonce),
         }
     };

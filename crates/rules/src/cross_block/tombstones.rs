@@ -231,6 +231,10 @@ impl Tombstones {
         self.sender(sender).map_or(0, |it| it.own.count_at(nonce, 16))
     }
 
+    pub fn count_of(&self, sender: Address) -> u32 {
+        self.sender(sender).map_or(0, |it| it.own.len() as u32)
+    }
+
     pub fn has_exactly(&self, &Tombstone { sender, nonce, hash, price }: &Tombstone) -> bool {
         self.sender(sender).is_some_and(|it| it.own.price_of((nonce, hash)) == Some(price))
     }

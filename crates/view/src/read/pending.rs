@@ -64,6 +64,27 @@ pub struct PendingAccount {
     /// The nonce from which its transactions are deferred.
     pub deferred_from: Option<u64>,
     pub price_floor: Option<PriceFloor>,
+    /// See [`NextNonce::refusals`].
+    pub refusals: Option<u32>,
+}
+
+impl PendingAccount {
+    pub fn next_nonce(&self) -> NextNonce {
+        NextNonce { nonce: self.account.nonce, refusals: self.refusals }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct NextNonce {
+    pub nonce: u64,
+    /// If a refusal has left it free, how many of the sender's refusals the chain remembers.
+    pub refusals: Option<u32>,
+}
+
+impl From<u64> for NextNonce {
+    fn from(nonce: u64) -> Self {
+        Self { nonce, refusals: None }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -325,7 +346,14 @@ fn read_accounts(chain: &Chain, addresses: &[Address], reach: Reach) -> Vec<Pend
             let is_unjudged = nonces.get(address).is_some_and(|it| it.contains(&account.nonce));
             if !is_unjudged {
                 let price_floor = pending.price_floor(*address);
-                return PendingAccount { account, is_partial, deferred_from, price_floor };
+                let refusals = pending.refusals_if_refused(*address, account.nonce);
+                return PendingAccount {
+                    account,
+                    is_partial,
+                    deferred_from,
+                    price_floor,
+                    refusals,
+                };
             }
             account.nonce += 1;
         }
