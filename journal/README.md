@@ -212,6 +212,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | [a-proxys-connection-is-many-clients](a-proxys-connection-is-many-clients.md) | The port resets streams and keeps an account for each client of a proxy, and HAProxy speaks HTTP/1.1 to it. |  |
 | [a-request-for-a-few-microseconds](a-request-for-a-few-microseconds.md) | The port speaks HTTP/2 itself, a connection counts its own reserve, and a front gathers reads of accounts. |  |
 | [a-result-before-the-block](a-result-before-the-block.md) | Report the pending block's results as events, and take one back only when execution fails to repeat it. |  |
+| [a-stock-watcher-after-a-restore](a-stock-watcher-after-a-restore.md) | A stock viem watcher at `/wallet` skips events after a restore, and each answer that a node could give it costs more than it mends, so the bug stays open. |  |
 | [a-subscriber-that-catches-up](a-subscriber-that-catches-up.md) | `outcomes` can list only some senders, and a node keeps the lists of its last large blocks in memory. |  |
 | [a-verdict-never-changes](a-verdict-never-changes.md) | `settle` and `pay` are one pure state machine in each language, which ends only on what can never change. |  |
 | [an-rpc-node-behind-fronts](an-rpc-node-behind-fronts.md) | An rpc node leaves signatures to the log, overlaps its index's cache misses, and sends a front each long message once. |  |
@@ -564,6 +565,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A slow archive stopped new followers and large uploads](bugs/a-slow-archive.md)
 - [A snapshot of over 84 GB could not be stored](bugs/a-snapshot-past-the-last-part.md)
 - [A test of an old archive took "busy" for a failure](bugs/a-test-took-busy-for-a-failure.md)
+- [An election just after a snapshot left a hole in the ledger's entries](bugs/an-election-after-a-snapshot-left-a-hole.md)
 - [An election left a hole after a history's first snapshot](bugs/an-election-left-a-hole-after-the-first-snapshot.md)
 - [An older variable overrode the archive's endpoint](bugs/an-older-variable-overrode-the-endpoint.md)
 - [An undone deployment stopped the state's archive](bugs/an-undone-deployment-stopped-the-states-archive.md)
@@ -592,6 +594,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A rebuilt block that filled sooner refused good payments](bugs/a-full-rebuilt-block-made-a-gap.md)
 - [A hostile builder cancelled every proof](bugs/a-hostile-builder-cancelled-every-proof.md)
 - [Payments whose gap was filled late were refused as heavy](bugs/a-late-gap-left-no-time-for-a-turn.md)
+- [A longer limit moved an expired payment's `finalBy`](bugs/a-longer-limit-moved-an-expired-final-by.md)
 - [A payment outlived the expired one before it](bugs/a-payment-outlived-the-expired-one-before-it.md)
 - [A plain payment was refused as heavy](bugs/a-payment-was-refused-as-heavy.md)
 - [A rebuilt block reordered senders](bugs/a-rebuilt-block-reordered-senders.md)
@@ -600,6 +603,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [An order that did not fit was dropped](bugs/an-order-that-did-not-fit.md)
 - [An outage of the log refused a call that had never had a turn](bugs/an-outage-timed-out-the-queue.md)
 - [A good payment was refused for an earlier transaction that succeeded](bugs/blocked-behind-a-deferred-retry.md)
+- [`blocks_lost` named a block that committed](bugs/blocks-lost-named-a-block-that-committed.md)
 - [Denied legs filled blocks that nobody paid for](bugs/denied-legs-filled-blocks.md)
 - [Wallets that pay nothing timed out heavy calls, and gave new wallets a price floor](bugs/free-refusals-crowd-out-new-wallets.md)
 - [Honest builders proved part of a backlog twice](bugs/honest-builders-proved-a-backlog-twice.md)
@@ -629,6 +633,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [The pending nonce missed a delegated wallet's creation](bugs/a-delegated-wallets-deferred-creation.md)
 - [A state diff hid a revoked delegation](bugs/a-diff-hid-a-revoked-delegation.md)
 - [A drain failed calls](bugs/a-drain-failed-calls.md)
+- [A failover paid again an attempt that was on its way](bugs/a-failover-paid-an-attempt-on-its-way.md)
 - [viem's watcher lost events behind a balancer](bugs/a-filter-behind-a-balancer.md)
 - [A filter skipped events after a WebSocket's close](bugs/a-filter-skipped-events-after-a-websockets-close.md)
 - [A front that lost its rpc nodes doubted a whole held request](bugs/a-front-doubted-a-whole-held-request.md)
@@ -684,6 +689,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A kept order bound the blocks before it](bugs/an-order-bound-blocks-before-it.md)
 - [An undone head was named beside a send](bugs/an-undone-head-beside-a-send.md)
 - [The pending state left out another sender's deferred payment](bugs/another-senders-deferred-payment.md)
+- [Payments that a Python wallet built had no ID](bugs/built-payments-had-no-id.md)
 - [Do competing builders prolong an overload?](bugs/do-rivals-prolong-an-overload.md)
 - [An estimate gave a limit with which the transaction did something else](bugs/estimates-with-other-effects.md)
 - [ethers heard no events behind HAProxy](bugs/ethers-heard-no-events-behind-haproxy.md)
@@ -760,6 +766,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 
 ### Banks
 
+- [A bank's feed of old blocks gained payments](bugs/a-banks-old-feed-gained-payments.md)
 - [A cancellation succeeded although the deposit was claimed](bugs/a-cancellation-that-lost-its-race.md)
 - [A drawer learns an allocation's balance from free refusals (open)](bugs/a-drawer-learns-the-balance.md)
 - [A drill's update number got silence at the real chain](bugs/a-drills-number-got-silence.md)

@@ -86,7 +86,7 @@ A second reader went through every changed test, and found these looser than the
 The reader proposed 2 s of stall for a doubt in `resending`. Of 590 sends, 10 were in doubt, all over the slowest link, and one of those had met only 1.7 s. So we kept the common threshold, and the test is strict by what it must see accepted.
 The reader also proposed to restart an audit's limit at every ten blocks. But 78 audits took 0.6 s in the median and 16 s at most, most of them under `starve.py`, so the first limit has room.
 
-The runs of `status_with` failed `leaving_version_1` 4 times in 34, through [a bug of the product](bugs/an-election-after-a-snapshot-left-a-hole.md).
+The runs of `status_with` failed `leaving_version_1` 4 times in 34, through [a bug of the product](bugs/an-election-after-a-snapshot-left-a-hole.md). With that fixed, it passed 10 of 10.
 
 ## What is left
 
