@@ -624,6 +624,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A batch rejected a wallet that it had just funded](bugs/a-batch-rejected-a-wallet-that-it-had-funded.md) (overturned by: [a-batch-is-judged-in-order](a-batch-is-judged-in-order.md))
 - [A batch went on past a send that it had left in doubt](bugs/a-batch-went-on-past-a-send-in-doubt.md) (overturned by: [a-batch-is-judged-in-order](a-batch-is-judged-in-order.md))
 - [A blocked sender's refusal could not be traced or simulated](bugs/a-blocked-sender-in-traces-and-simulations.md)
+- [A payment that a Python wallet had built ignored `with_deadline`](bugs/a-built-payment-ignored-its-deadline.md)
 - [A closing socket dropped its calls](bugs/a-closing-socket-dropped-its-calls.md)
 - [A confirmer was approved after its verifier had gone](bugs/a-confirmer-was-approved-unchecked.md)
 - [Traces omitted a constructor's self-destruct](bugs/a-constructors-self-destruct.md)

@@ -8,6 +8,6 @@
 
 **Cause.** viem's hook lives on the wallet's chain, which a call can replace. web3.py's middleware sees only sends.
 
-**Fix.** viem's wallet adds whatever is missing when it signs. In Python the caller signs with its own account, which the package never sees, so the guide now says to use `with_deadline`. A program that leaves that out still has the bug.
+**Fix.** viem's wallet adds whatever is missing when it signs. In Python the caller signs with its own account, which the package never sees, so the wallet's contracts add the entries in `build_transaction`.
 
 **Test.** "viem's wallet signs the entries even if a call names another chain object" in `tests/clients/deadlines.test.ts`.

@@ -20,17 +20,17 @@ from web3.contract.contract import (
 from web3.contract.utils import find_functions_by_identifier
 from web3.types import TxParams
 
-from kestrel_client.entries import with_deadline
+from kestrel_client.entries import complete
 
 
 class Function(ContractFunction):
     def build_transaction(self, transaction: TxParams | None = None) -> TxParams:
-        return super().build_transaction(with_deadline(transaction or {}))
+        return super().build_transaction(complete(transaction or {}))
 
 
 class Constructor(ContractConstructor):
     def build_transaction(self, transaction: TxParams | None = None) -> TxParams:
-        return cast(TxParams, super().build_transaction(with_deadline(transaction or {})))
+        return cast(TxParams, super().build_transaction(complete(transaction or {})))
 
 
 class Functions(ContractFunctions):

@@ -38,17 +38,47 @@ def limit(unix_s: float) -> Any:
     return [{"address": address, "storageKeys": []}]
 
 
+class WalletsEntry(dict[str, Any]):
+    """An entry that a wallet added as it built the transaction, and that the caller did not choose."""
+
+
 def with_deadline(transaction: Mapping[str, Any], within_s: float = ACCEPT_WITHIN_S) -> Any:
-    """The transaction with `accept_before`, and the gas for that. Its own limit or ID stays."""
+    """The transaction with `accept_before`, and the gas for that.
+
+    A limit or an ID that you gave it stays. Those that `build_transaction` added are replaced.
+    """
+    return complete(transaction, within_s, replaces_wallets=True)
+
+
+def complete(
+    transaction: Mapping[str, Any],
+    within_s: float = ACCEPT_WITHIN_S,
+    *,
+    replaces_wallets: bool = False,
+) -> Any:
+    """Adds the limit and the ID that are missing, and the gas for those."""
     if transaction.get("type") in (0, "0x0"):
         raise ValueError("a legacy transaction has no access list for `accept_before`")
     entries, more_gas = list(transaction.get("accessList", ())), 0
-    own = [(it["address"].lower(), it["storageKeys"]) for it in entries]
-    if not any(address.startswith(LIMIT_PREFIX) and not keys for address, keys in own):
-        entries, more_gas = entries + limit(time.time() + within_s), more_gas + LIMIT_GAS
-    if not any(address == ADDRESS_ZERO and keys for address, keys in own):
-        entries, more_gas = entries + payment_id(), more_gas + PAYMENT_ID_GAS
+    for is_kind, new, gas in (
+        (is_limit, limit(time.time() + within_s)[0], LIMIT_GAS),
+        (is_payment_id, payment_id()[0], PAYMENT_ID_GAS),
+    ):
+        at = next((at for at, it in enumerate(entries) if is_kind(it)), None)
+        if at is None:
+            entries.append(new if replaces_wallets else WalletsEntry(new))
+            more_gas += gas
+        elif replaces_wallets and isinstance(entries[at], WalletsEntry):
+            entries[at] = new
     limited = {**transaction, "accessList": entries}
-    if gas := limited.get("gas"):
-        limited["gas"] = int(str(gas), 0) + more_gas
+    if given := limited.get("gas"):
+        limited["gas"] = int(str(given), 0) + more_gas
     return limited
+
+
+def is_limit(entry: Mapping[str, Any]) -> bool:
+    return entry["address"].lower().startswith(LIMIT_PREFIX) and not entry["storageKeys"]
+
+
+def is_payment_id(entry: Mapping[str, Any]) -> bool:
+    return entry["address"].lower() == ADDRESS_ZERO and bool(entry["storageKeys"])
