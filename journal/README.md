@@ -486,6 +486,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A hole in the file of votes kept a group down after a power cut](bugs/a-hole-in-the-file-of-votes.md)
 - [A clock's leap is taken if every machine has rebooted](bugs/a-leap-after-every-machine-rebooted.md)
 - [A replica with no lease led, and stopped its group](bugs/a-leaseless-leader-stopped-its-group.md)
+- [A ledger replica overflowed its stack in an unoptimised build](bugs/a-ledger-overflowed-its-stack-in-an-unoptimised-build.md)
 - [A log booted behind Harrowgate](bugs/a-log-booted-behind-harrowgate.md)
 - [Rejoining raised the mark past the disk](bugs/a-mark-past-the-disk.md)
 - [A new leader forgot that the other group had run](bugs/a-new-leader-forgot-the-other-group.md)

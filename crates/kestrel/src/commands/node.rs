@@ -92,11 +92,13 @@ fn run_to_end(args: Args) -> anyhow::Result<()> {
         crate::huge_pages::use_when_large(&node);
         let (role, chain) = (node.role, node.genesis.hash);
         tracing::info!(name = node.name, %role, %chain, version = env!("CARGO_PKG_VERSION"), "starting");
+        // An unoptimised build copies a future at each level, and this one would overflow the stack.
+        let role = Box::pin(run_role(node.clone()));
         tokio::select! {
             biased;
             () = node.data.left() => Err(start_over()).context("cannot follow the restored chain"),
             never = node.health.heartbeat(), if node.group_thread.is_some() => never,
-            ended = until_alarm(node.clone(), run_role(node.clone())) => ended,
+            ended = until_alarm(node.clone(), role) => ended,
         }
     });
     // Waiting for the role's other threads could take for ever.
