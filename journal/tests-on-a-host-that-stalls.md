@@ -93,4 +93,3 @@ The runs of `status_with` failed `leaving_version_1` 4 times in 34, through [a b
 - On a machine that stalls all the time, a first look is excused all the time.
 - The harness's client repeats a call that has timed out, or that a node has said to repeat, with no stall.
 - The stricter harness serves every cluster test, and only those above ran ten times. The 24 that were written while it was loose ran once.
-- The thirteenth place is `overload::a_large_backlog_of_resends…`, which had stopped checking that a new send is taken once the backlog is in. It belongs to the work on the gate.

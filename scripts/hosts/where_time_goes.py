@@ -111,6 +111,10 @@ def read_finishes(results: Path, start: float, end: float) -> Finishes:
     return finishes
 
 
+def has_passed(report: dict[str, Any]) -> bool:
+    return not (report["violations"] or report["invalid"] or report["late"])
+
+
 def print_requests(reports: list[dict[str, Any]]) -> None:
     def total(key: str) -> float:
         return float(sum(it[key] for it in reports))
@@ -118,7 +122,7 @@ def print_requests(reports: list[dict[str, Any]]) -> None:
     print(
         f"{total('offeredPerS'):,.0f} a second were offered and {total('committedPerS'):,.0f} committed.",
         f"{total('notAccepted'):,.0f} sends were turned away, and {total('open'):,.0f} left open.",
-        f"{sum(not (it['violations'] or it['invalid']) for it in reports)} of {len(reports)}",
+        f"{sum(map(has_passed, reports))} of {len(reports)}",
         f"generators passed every check. The floor is {reports[0]['floorS']:g} s, and the worst",
         f"10 s had a p99 of {max(it['worstWindowP99S'] for it in reports):.2f} s.\n",
     )

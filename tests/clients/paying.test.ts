@@ -73,7 +73,7 @@ for (const library of ["viem", "web3"] as const) {
       const first = pay(library, [bad], url);
       await eventually("the withdrawal", () => sends === 1);
       // Its program is new, so it waits out any earlier one's attempts before it signs again.
-      const behind = { ...transfer("behind"), timeoutMs: 2 * PATIENCE_MS };
+      const behind = { ...transfer("behind"), timeoutMs: PATIENCE_MS + 90_000 };
       const second = pay(library, [behind], url);
       await eventually("the transfer", () => sends === 2);
       return { first, second };
