@@ -24,11 +24,6 @@ async function secondsToDrain(node: Node) {
   return Math.round((Date.now() - began) / 1000);
 }
 
-function memoryInMib({ pid }: Node) {
-  const status = readFileSync(`/proc/${pid}/status`, "utf8");
-  return Math.round(Number(status.match(/RssAnon:\s*(\d+)/)![1]) / 1024);
-}
-
 function cpuInMs({ pid }: Node) {
   const [user, system] = readFileSync(`/proc/${pid}/stat`, "utf8").split(" ").slice(13, 15);
   return 10 * (Number(user) + Number(system));
@@ -70,24 +65,6 @@ knownIssues("nodes", {
     await sleep(7000);
     const seconds = await secondsToDrain(leader);
     assert.ok(seconds < 30, `the drain took ${seconds} s`);
-  },
-
-  async "idle connections keep no more than their client may hold"(t) {
-    const chain = await startChain(t);
-    const [node] = chain.nodes("rpc");
-    const before = memoryInMib(node);
-    const body = JSON.stringify(request("eth_chainId")).padEnd(600_000);
-    const head = `host: x\r\ncontent-type: application/json\r\ncontent-length: ${body.length}`;
-    for (let count = 0; count < 500; count++) {
-      const socket = socketTo(chain.url);
-      t.after(() => socket.destroy());
-      socket.write(`POST / HTTP/1.1\r\n${head}\r\n\r\n${body}`);
-      need(String(await once(socket, "data")).startsWith("HTTP/1.1 200"), "an answer");
-    }
-    // A node keeps freed memory for less than this. A client may hold 64 MiB.
-    await sleep(40_000);
-    const grown = memoryInMib(node) - before;
-    assert.ok(grown < 2 * 64, `500 idle connections take ${grown} MiB`);
   },
 
   // At full size, two clients' simulations of that cost take every worker.

@@ -3,6 +3,7 @@
 mod door;
 mod http2;
 mod plain;
+mod short_reads;
 
 use std::{
     convert::Infallible, io::Cursor, net::IpAddr, ops::RangeInclusive, pin::pin, sync::Arc,
@@ -28,7 +29,10 @@ use tokio_util::{
     either::Either, io::InspectWriter, sync::CancellationToken, task::AbortOnDropHandle,
 };
 
-use self::door::{Door, Kind};
+use self::{
+    door::{Door, Kind},
+    short_reads::ShortReads,
+};
 use crate::{
     Budget, Caller, Client, Settings, Site,
     connections::{CloseAll, Connection, Connections, count_closed},
@@ -204,7 +208,7 @@ impl Port {
             return Box::pin(self.speak_http2((stream, unread), peer, connection)).await;
         }
         let (reading, writing) = tokio::io::split(stream);
-        let reading = Cursor::new(unread).chain(reading);
+        let reading = ShortReads(Cursor::new(unread).chain(reading));
         Box::pin(self.speak_http1(join(reading, writing), peer, connection)).await
     }
 

@@ -10,7 +10,11 @@ use kestrel_bench::{Abuse, Counts, Flood};
 use kestrel_node::cluster::ClusterNode;
 use kestrel_protocol::{Role, genesis::BulkWallets};
 use serde_json::{Value, json};
-use tokio::task::JoinSet;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    task::JoinSet,
+};
 
 use crate::harness::{Devnet, eventually, is_running, pay};
 
@@ -132,6 +136,32 @@ async fn more_idle_connections_than_descriptors_stop_nothing() {
         let open = fs::read_dir(format!("/proc/{}/fd", node.pid.unwrap())).unwrap().count();
         assert!((open as u64) < DESCRIPTORS * 3 / 4, "{} has {open} open", node.name);
     }
+}
+
+#[tokio::test]
+async fn idle_connections_keep_no_buffer_of_a_large_request() {
+    const CONNECTIONS: u64 = 1_000;
+    rlimit::increase_nofile_limit(1 << 14).unwrap();
+    let devnet = Devnet::start(&[]).await;
+    let node = first(&devnet, Role::Rpc);
+    let call = json!({ "jsonrpc": "2.0", "id": 1, "method": "eth_chainId" }).to_string();
+    let head =
+        "POST / HTTP/1.1\r\nhost: x\r\ncontent-type: application/json\r\ncontent-length: 200000";
+    let request = format!("{head}\r\n\r\n{call}{}", " ".repeat(200_000 - call.len()));
+    let address = node.url.as_ref().unwrap().trim_start_matches("http://");
+    let use_once = async || {
+        let (mut stream, mut answer) = (TcpStream::connect(address).await.ok()?, [0; 12]);
+        stream.write_all(request.as_bytes()).await.ok()?;
+        stream.read_exact(&mut answer).await.ok()?;
+        (answer == *b"HTTP/1.1 200").then_some(stream)
+    };
+    let (before, mut idle) = (peak_mib(&node), Vec::new());
+    for _ in 0..CONNECTIONS {
+        idle.push(eventually("an answer", use_once).await);
+    }
+    let grown = peak_mib(&node) - before;
+    // A buffer that has grown takes 64 KiB by itself.
+    assert!(grown << 10 < CONNECTIONS * 64, "{CONNECTIONS} idle connections take {grown} MiB");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
