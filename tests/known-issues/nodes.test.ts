@@ -2,20 +2,13 @@
 
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
-import { once } from "node:events";
 import { readFileSync } from "node:fs";
-import { connect as connectHttp2 } from "node:http2";
-import { connect } from "node:net";
-import { Duplex } from "node:stream";
 import { setTimeout as sleep } from "node:timers/promises";
 import { getContractAddress, pad, toHex } from "viem";
 import { initcode } from "../clients/fixtures.ts";
-import { eventually, request } from "../devnet.ts";
+import { eventually } from "../devnet.ts";
 import { type Node, ask, isRunning, signal, startChain, statusOf, wallet } from "./chain.ts";
 import { knownIssues, need } from "./expected.ts";
-
-const socketTo = (url: string) =>
-  connect(Number(new URL(url).port), "127.0.0.1").on("error", () => {});
 
 async function secondsToDrain(node: Node) {
   const began = Date.now();
@@ -32,25 +25,6 @@ function cpuInMs({ pid }: Node) {
 const newAddress = () => toHex(randomBytes(20));
 
 knownIssues("nodes", {
-  async "one sleeping wallet does not hold a drain to its limit"(t) {
-    const chain = await startChain(t);
-    const socket = socketTo(chain.url);
-    t.after(() => socket.destroy());
-    let isAsleep = false;
-    const link = new Duplex({
-      read() {},
-      write: (bytes, _, done) => (isAsleep ? done() : socket.write(bytes, () => done())),
-    });
-    socket.on("data", (bytes) => isAsleep || link.push(bytes));
-    const session = connectHttp2(chain.url, { createConnection: () => link });
-    const call = session.request({ ":method": "POST", "content-type": "application/json" });
-    await once(call.end(JSON.stringify(request("eth_chainId"))).resume(), "end");
-    await sleep(300);
-    isAsleep = true;
-    const seconds = await secondsToDrain(chain.nodes("rpc")[0]);
-    assert.ok(seconds < 45, `the drain took ${seconds} s`);
-  },
-
   async "a leader whose peers have stopped does not wait for a successor"(t) {
     const chain = await startChain(t, { ledgers: "3" });
     const replicas = chain.nodes("ledger");

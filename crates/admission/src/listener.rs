@@ -47,7 +47,7 @@ const BUFFER_BYTES: usize = 64 << 10;
 /// stopped, since no write returns until it has read a third of them.
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES: u32 = 32 << 10;
-/// A closing port keeps an idle HTTP/1 connection for this long, since closing one can fail a request
+/// A closing port keeps an idle connection for this long, since closing one can fail a request
 /// that is on its way. It counts from the port's closing: counted from a connection's last call, it
 /// would meet the next call of every client that polls at that interval.
 const LINGER: Duration = Duration::from_secs(6);
@@ -212,7 +212,7 @@ impl Port {
         Box::pin(self.speak_http1(join(reading, writing), peer, connection)).await
     }
 
-    /// Returns once the port is closing, and an HTTP/1 connection can go.
+    /// Returns once the port is closing, and an idle connection can go.
     async fn dismissed(&self, connection: &Connection) {
         self.closing.cancelled().await;
         Box::pin(tokio::time::sleep(LINGER)).await;

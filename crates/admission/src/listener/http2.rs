@@ -68,6 +68,15 @@ const LAST_REPLY_TIME: Duration = Duration::from_secs(1);
 /// A stream's call. It gives no reply if its client has been evicted for leaving replies unread.
 type Work = BoxFuture<'static, (StreamId, Option<Reply>)>;
 
+/// Why a connection must end.
+#[derive(PartialEq)]
+enum Signal {
+    Evicted,
+    Closing,
+    /// The port is closing, and the peer has been silent since, so it may never say that it has heard.
+    Dismissed,
+}
+
 struct Session<'a> {
     port: &'a Arc<Port>,
     peer: IpAddr,
@@ -111,16 +120,17 @@ impl Port {
         };
         let mut received = session.receive(&{ unread });
         // These wake nothing but their own list, so that serving a request does not take their locks.
-        let is_evicted = connection.evicted.notified().map(|()| true).boxed();
         let mut signals = FuturesUnordered::from_iter([
-            is_evicted,
-            self.closing.cancelled().map(|()| false).boxed(),
+            connection.evicted.notified().map(|()| Signal::Evicted).boxed(),
+            self.closing.cancelled().map(|()| Signal::Closing).boxed(),
+            self.dismissed(connection).map(|()| Signal::Dismissed).boxed(),
         ]);
-        let mut is_evicted = false;
+        let (mut is_evicted, mut is_dismissed) = (false, false);
         let serving = poll_fn(|context| {
             // An evicted client's other calls may finish, since it may be a proxy that nobody has listed.
-            while let Poll::Ready(Some(evicts)) = signals.poll_next_unpin(context) {
-                is_evicted |= evicts;
+            while let Poll::Ready(Some(signal)) = signals.poll_next_unpin(context) {
+                is_evicted |= signal == Signal::Evicted;
+                is_dismissed |= signal == Signal::Dismissed;
                 session.streams.leave();
             }
             if received.is_ok() {
@@ -134,7 +144,8 @@ impl Port {
                 Err(code) => session.streams.fail(code),
             }
             let is_written = session.write(Pin::new(&mut socket), context)?.is_ready();
-            let has_gone = is_evicted || (is_written && session.streams.has_left());
+            let has_gone =
+                is_evicted || (is_written && (is_dismissed || session.streams.has_left()));
             let has_lost_a_place =
                 session.extra_places.poll_next_unpin(context) == Poll::Ready(Some(()));
             match received {

@@ -154,6 +154,27 @@ async fn a_closing_port_answers_a_balancers_checks_until_its_last_call_has_ended
 }
 
 #[tokio::test]
+async fn an_http2_wallet_that_has_gone_to_sleep_does_not_hold_a_drain() {
+    let mut net = Devnet::start(&[]).await;
+    net.set_drain("rpc-1", 0, FOR_EVER).await;
+    let address = net.node("rpc-1").url.as_ref().unwrap().trim_start_matches("http://");
+    // The preface, empty settings, and in HPACK a GET of /ready.
+    let request = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0\
+                    \0\0\x0a\x01\x05\0\0\0\x01\x82\x86\x04\x06/ready";
+    let ask = async || {
+        let (mut wallet, mut answer) = (TcpStream::connect(address).await.ok()?, Vec::new());
+        wallet.write_all(request).await.ok()?;
+        while !answer.ends_with(b"ready") {
+            answer.push(wallet.read_u8().await.ok()?);
+        }
+        Some(wallet)
+    };
+    let _asleep = eventually("an answer", ask).await;
+    net.signal("rpc-1", Signal::SIGTERM);
+    assert_eq!(net.exit_code("rpc-1").await, Some(0));
+}
+
+#[tokio::test]
 async fn a_leader_of_harrowgate_is_replaced_while_it_still_serves() {
     let net = Devnet::start(&[]).await;
     let (load, leader) = (Load::start(&net.client).await, net.leader(Role::Ledger).await);
