@@ -17,7 +17,7 @@
 
 **The fix.** `Problems::find`, in `kestrel_node::problems`, is now the one list. The command fails for each entry, the page shows each, and `kestrel_problem` exports those that a node reports of itself.
 
-- An rpc node says when the head block expired more fresh payments than it made, or was empty and too late for any. A payment that had waited for a nonce does not count, or one wallet could fail the check on an idle chain.
+- An rpc node says when the head block expired more fresh payments than it made, or was empty and too late for any. A payment that had waited for a nonce does not count, or one wallet could fail the check on an idle chain. Nor does one that was sent after its own `acceptBefore`: the first version counted those, and a model that tested it showed `STALLED` with one free send a block.
 - It says when the head has stayed far behind the log for 10 s, and when it has shed sends for 10 s.
 - A lost run is reported from when it is found until it is stored again.
 - A replica's heartbeat goes through its pool of blocking threads, so a replica with none left counts as frozen. It then fails `/ready`, and gives up the lead.

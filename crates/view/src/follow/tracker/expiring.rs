@@ -40,7 +40,7 @@ impl Tracker {
     }
 
     /// Whether the block after the head expired more payments than it made, or is empty and commits
-    /// too late for any. Those that had waited for a nonce do not count, so no wallet can cause this.
+    /// too late for any. Only [the chain's own fault](is_chains_fault) counts, so no wallet can cause this.
     pub(super) fn is_too_late(&self, block: &Block, turn: &Turn) -> bool {
         let (Some(within_ms), Some(manifest)) =
             (turn.reading.settle_within_ms, block.manifest.v2())
@@ -48,7 +48,7 @@ impl Tracker {
             return false;
         };
         let start = self.view.head().block.end();
-        let is_fresh = |it: &&Refusal| it.reason == Reason::Expired && it.tx.position >= start;
+        let is_fresh = |it: &&Refusal| is_chains_fault(it.reason, &it.tx, start);
         let is_late = |now: Heartbeat| now.time_ms > manifest.end_ms + within_ms;
         block.refusals.iter().filter(is_fresh).count() > block.txs.len()
             || self.is_live && block.txs.is_empty() && turn.heartbeat.is_some_and(is_late)
@@ -107,5 +107,29 @@ impl Tracker {
         wanted.retain(|tx| self.txs.open.read(tx.hash, is_expired) == Some(true));
         self.watchers
             .publish(Stage::Expired, wanted.iter().map(|tx| Change::new(tx, Status::Expired)));
+    }
+}
+
+/// Whether a block that starts there was too late for `tx`. A wallet can have its own payment expire, by
+/// leaving out an earlier nonce, or by sending it just after the time that it has signed.
+fn is_chains_fault(reason: Reason, tx: &Tx, start: Position) -> bool {
+    reason == Reason::Expired && tx.position >= start && !tx.is_too_late
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_chain::testing::{Log, Wallet};
+
+    use super::*;
+
+    #[test]
+    fn no_expiry_that_a_wallet_can_cause_counts_against_the_chain() {
+        let wallet = Wallet::new(0);
+        let tx = Tx::clone(&Log::default().append(wallet.pay(0, wallet.address, 1)));
+        let start = tx.position;
+        assert!(is_chains_fault(Reason::Expired, &tx, start));
+        assert!(!is_chains_fault(Reason::NonceGap, &tx, start));
+        assert!(!is_chains_fault(Reason::Expired, &tx, start.next()), "it had been queued");
+        assert!(!is_chains_fault(Reason::Expired, &Tx { is_too_late: true, ..tx }, start));
     }
 }
