@@ -65,8 +65,6 @@ pub struct Reading {
     pub is_head_too_late: bool,
     /// How long before the log's newest record the head block ended.
     pub head_age: Duration,
-    /// How many transactions may be open, for a while after an expired backlog.
-    pub most_open: Option<usize>,
     /// The chain's time to settle, if it has one.
     pub settle_within_ms: Option<u64>,
     /// Whether empty blocks are committing on time, and no transaction is open.

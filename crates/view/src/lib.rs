@@ -11,7 +11,6 @@ pub mod load;
 pub mod parts;
 mod payments;
 pub mod read;
-mod slow_start;
 pub mod sync;
 pub mod watchers;
 pub mod workers;

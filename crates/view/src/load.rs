@@ -14,10 +14,7 @@ use kestrel_rpc_types::limits::{EXECUTION_DELAY, SHEDDING_EXECUTION_DELAY};
 use parking_lot::Mutex;
 
 use crate::{
-    backlog::BacklogLimit,
-    follow::progress::Progress,
-    health::{PipelineHealth, Reading},
-    read::index::TxIndex,
+    backlog::BacklogLimit, follow::progress::Progress, health::PipelineHealth, read::index::TxIndex,
 };
 
 /// If the hold list has kept execution still for this long, the builders or Harrowgate are away.
@@ -76,21 +73,15 @@ impl Load {
 
     /// How many more transactions the chain can take without delay, or why it takes none at all.
     pub fn room(&self, now: Instant) -> Result<usize, &'static str> {
-        let Reading { settle_within_ms, most_open, .. } = self.pipeline.lock().reading;
-        if self.backlog.is_full(&self.txs.open, settle_within_ms.is_some()) {
+        let has_deadlines = self.pipeline.lock().reading.settle_within_ms.is_some();
+        if self.backlog.is_full(&self.txs.open, has_deadlines) {
             return Err("this node holds as many open transactions as fit in its memory");
-        }
-        let most = most_open.map_or(usize::MAX, |it| it.saturating_sub(self.txs.open.count()));
-        if most == 0 {
-            return Err(
-                "payments have just expired, so more are taken only as blocks commit in time",
-            );
         }
         let Strain { queues, closure } = self.strain(now);
         match (self.peers(), closure) {
-            (Peers::KeepUp, _) => Ok(most),
+            (Peers::KeepUp, _) => Ok(usize::MAX),
             (Peers::Strained, Some(why)) => Err(why),
-            _ => Ok(queues.into_iter().flatten().map(Fill::room).fold(most, usize::min)),
+            _ => Ok(queues.into_iter().flatten().map(Fill::room).min().unwrap_or(usize::MAX)),
         }
     }
 

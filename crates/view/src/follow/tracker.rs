@@ -35,7 +35,6 @@ use crate::{
         open::OpenTx,
         view::View,
     },
-    slow_start::{Commit, SlowStart},
     sync::SyncState,
     watchers::{Change, Occasion, Watchers},
 };
@@ -69,7 +68,6 @@ pub struct Tracker {
     /// The last commit. Every interval has a block, so one is always due.
     moved_at: Instant,
     is_head_too_late: bool,
-    slow_start: SlowStart,
     outage_backlog: OutageBacklog,
     /// Whether events are happening now, rather than being replayed after a start.
     pub is_live: bool,
@@ -89,7 +87,6 @@ impl Tracker {
             harrowgate_reachable: true,
             moved_at: Instant::now(),
             is_head_too_late: false,
-            slow_start: SlowStart::default(),
             outage_backlog: OutageBacklog::default(),
             is_live: false,
             blocks,
@@ -127,7 +124,6 @@ impl Tracker {
                 Event::Proved(block) => self.prove(*block),
                 Event::Finalized(block) => {
                     self.is_head_too_late = self.is_too_late(block, turn);
-                    self.note_pace(turn.reading.settle_within_ms);
                     finalized.push(self.finalize(block)?);
                 }
             }
@@ -260,15 +256,6 @@ impl Tracker {
         }
     }
 
-    /// For the oldest block in flight, which is committing.
-    fn note_pace(&mut self, within_ms: Option<u64>) {
-        if let Some(proved_at) = self.view.in_flight.front().and_then(|it| it.proved_at.get()) {
-            let (proved_for, since_last) = (proved_at.elapsed(), self.moved_at.elapsed());
-            let commit = Commit { open: self.txs.open.count(), proved_for, since_last };
-            self.slow_start.on_commit(commit, &self.blocks.params(), within_ms);
-        }
-    }
-
     fn finalize(&mut self, block: &Block) -> Result<Arc<LiveBlock>, Stopped> {
         self.refusals.before_final(self.view.in_flight.front().expect("it was proposed first"))?;
         let live = self.view.finalize();
@@ -314,9 +301,7 @@ impl Tracker {
         let head_ms = self.view.head().block.manifest.v2().map(|it| it.end_ms);
         let head_age_ms =
             head_ms.filter(|ms| *ms > 0).map(|ms| progress.read_ms().saturating_sub(ms));
-        self.slow_start.set_expired_backlog(of_pending_block.has_expired_backlog);
         let reading = Reading {
-            most_open: self.slow_start.most_open(),
             outage_records: self.outage_backlog.count(head_end, read_end, is_outage),
             oldest: oldest.map(|live| *live.proving.lock()),
             proved_for: proved_at.map_or(Duration::ZERO, |at| now.saturating_duration_since(*at)),
