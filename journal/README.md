@@ -311,6 +311,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | --- | --- | --- |
 | [a-bench-that-flattered](a-bench-that-flattered.md) | The bench follows viem call for call, and slows a builder from outside. It has the baselines of release 0.5.0 under an overload and with a site lost. |  |
 | [a-debian-package](a-debian-package.md) | One script packs the guided binary for Debian, and restarts nothing. The dashboard's queries run against a real Prometheus. |  |
+| [a-sweep-of-outages](a-sweep-of-outages.md) | Each outage is played against nodes that have only 1.5 times the CPU that they need, since an idle node recovers from anything. |  |
 | [checking-contract-legs](checking-contract-legs.md) | The bench plays and checks legs whose terms depend on execution. |  |
 | [checking-from-outside](checking-from-outside.md) | Which of that check's assumptions stopped holding, and what replaced them. |  |
 | [checking-release-0-4](checking-release-0-4.md) | The release's other checks, and the tests that still failed by chance. |  |
@@ -820,6 +821,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [An error that quoted a long string took fifty times its size](bugs/a-quoted-string-filled-memory.md)
 - [A rejected resend stopped its client's line](bugs/a-rejected-resend-stopped-its-clients-line.md)
 - [A replica's memory grew at a steady load](bugs/a-replicas-memory-grew.md)
+- [A sleeping HTTP/2 wallet held a drain](bugs/a-sleeping-http2-wallet-held-a-drain.md)
 - [Access lists and estimates filled an rpc node's memory](bugs/access-lists-filled-memory.md)
 - [An outage after a raised backlog stopped rpc nodes reading the log](bugs/an-outage-after-a-raised-backlog.md)
 - [One bank's listings filled a replica's memory](bugs/archived-reads-fill-memory.md)
@@ -836,6 +838,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [HAProxy cut the held calls of every drain](bugs/haproxy-cut-the-held-calls-of-every-drain.md)
 - [Hoarding banks locked the others out](bugs/hoarders-leave-no-room.md)
 - [HTTP/2 refused headers that HTTP/1.1 took](bugs/http2-headers.md)
+- [Idle connections kept their buffers](bugs/idle-connections-kept-their-buffers.md)
 - [`init` could not turn TLS off](bugs/init-could-not-turn-tls-off.md)
 - [Large sends filled a lowered backlog](bugs/large-sends-filled-a-lowered-backlog.md)
 - [After a restart, a client's filters counted against nobody](bugs/loaded-filters-count-against-nobody.md)
