@@ -46,14 +46,19 @@ So a cell now gets two cores, and the table says how busy they were.
 
 All 240 cells ran once, with a release build of 6bad966d, on 28 virtual machines with Zen 4 cores. Each cell had two cores for all its nodes and its generator. **203 held.**
 
-| Cells that held, of 30 | 20 s | 90 s |
-| --- | --- | --- |
-| Stock wallets | 30 | 29 |
-| Stock wallets, with deadlines | 30 | 30 |
-| Busy senders | 30 | 21 |
-| Busy senders, with deadlines | 24 | 9 |
+The same sweep on 709bc6a5 was stopped when 231 cells had ended, of which 188 held.
 
-No report showed a wrong answer, though four could not check some rules in full, and three reports were not fetched. Four broke the part of P13 which says that the chain pays again once faults stop. The misses are of three kinds.
+| Cells that held, of 30 | 20 s | 90 s | On 709bc6a5, 20 s | 90 s |
+| --- | --- | --- | --- | --- |
+| Stock wallets | 30 | 29 | 30 | 26 |
+| Stock wallets, with deadlines | 30 | 30 | 30 | 28 |
+| Busy senders | 30 | 21 | 22 of 28 | 16 of 29 |
+| Busy senders, with deadlines | 24 | **9** | 20 of 28 | **16 of 26** |
+
+**22 cells got better, and 14 got worse.** All 14 have deadlines and busy senders, and the provers, the builder or the verifier away. The likely cause, which no run has isolated, is [the gate behind an expired backlog](expired-backlogs.md).
+709bc6a5 took those sends and expired them as they came. Now they pile up at the wallets, behind nonces that have expired, and all come at once when the gate opens. Refusing such a send at once, with a reason, would tell its wallet to stop.
+
+No report of 6bad966d showed a wrong answer, though four could not check some rules in full, and three reports were not fetched. Four broke the part of P13 which says that the chain pays again once faults stop. The misses are of three kinds.
 
 1. **Arithmetic.** With the verifier held and no deadlines, four cells paid 94 to 100%, late, while their backlog shrank.
 2. **A held verifier with deadlines misses again and again,** in all 12 cells with busy senders. Wallets resend all that was shed as soon as the node takes sends. The verifier cannot confirm that in time, so it expires too.
@@ -119,4 +124,5 @@ Each is one run of that release build, on six cores of a shared machine.
 | `allocations-end-at-once.toml`: half a million allocations expire together | Every promise held. Payments' p99 rose by 0.5 s, and the slowest edit took 1.2 s. |
 | `most-legs.toml`: 200,000 withdrawals in one second, twice | Every promise held, and no block was lost. The p99 was 5 s over the floor. We did not check that a block reached the limit of legs, and the texts were short. |
 | Every node's disk is full for 30 s, at 200 a second | All six replicas stopped and said why. They started again once there was room, nothing was lost, and payments were normal within 20 s. |
+| `wiped-followers.toml`, on a later build: an rpc node, both verifiers and the lead builder lose their disks at 15,000 a second | Every promise held, and nobody was turned away. They were ready in 4 to 10 s, and losing both verifiers cost 6 s. The chain was only two minutes old. |
 | The archive is away, or full, for 60 s, at 200 a second | No payment was delayed. `kestrel status` failed and named the cause, and passed afterwards. |
