@@ -24,8 +24,11 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
+from timeline import Timeline
+
 BLOCK_INTERVAL_S = 2
 SLACK_S = 1
+TROUBLED_ROWS = 24
 REFERENCE_MIX = "[population]\nwallets = {wallets}\n[load]\nedits_per_s = {edits}\n"
 TRANSFERS = (
     "[population]\nallocations = 0\n[load]\n"
@@ -75,8 +78,8 @@ def spent(bench: int) -> Spent:
     return ms
 
 
-def play(command: list[str], steps: int, seconds: int) -> list[Spent]:
-    """Runs the bench, and returns what each step spent."""
+def play(command: list[str], chain: Path, steps: int, seconds: int) -> tuple[list[Spent], Timeline]:
+    """Runs the bench, and returns what each step spent, and what happened in each second."""
     playing = threading.Event()
     with subprocess.Popen(command, stdout=sys.stderr, stderr=subprocess.PIPE, text=True) as bench:
 
@@ -90,12 +93,13 @@ def play(command: list[str], steps: int, seconds: int) -> list[Spent]:
         echoing = threading.Thread(target=echo)
         echoing.start()
         playing.wait()
-        start, readings = time.monotonic(), [spent(bench.pid)]
+        start, readings, timeline = time.monotonic(), [spent(bench.pid)], Timeline(chain)
         for step in range(1, steps + 1):
             echoing.join(start + step * seconds - time.monotonic())
             readings.append(spent(bench.pid))
+        timeline.stop()
         echoing.join()
-    return [readings[step + 1] - readings[step] for step in range(steps)]
+    return [readings[step + 1] - readings[step] for step in range(steps)], timeline
 
 
 @contextmanager
@@ -158,6 +162,7 @@ def arguments() -> argparse.Namespace:
     add("--anvil", metavar="PROGRAM", help="play the transfers at anvil instead")
     add("--anvil-port", type=int, default=0)
     add("--json", type=Path, help="keep the bench's report")
+    add("--timeline", type=Path, help="keep a row for each second, with a key to its columns")
     return parser.parse_args()
 
 
@@ -168,7 +173,9 @@ def main() -> None:
         file.write_text(workload(args))
         saved.unlink(missing_ok=True)
         command = [args.kestrel, "bench", str(file), "--json", str(saved), *flags]
-        costs = play(command, len(args.rates), args.seconds)
+        costs, timeline = play(command, Path(name, "chain"), len(args.rates), args.seconds)
+        if args.timeline:
+            args.timeline.write_text(timeline.table())
         if not saved.exists():
             sys.exit("The bench made no report.")
         report = json.loads(saved.read_text())
@@ -185,6 +192,7 @@ def main() -> None:
     if pss := report.get("peakPssMibByRole"):
         print("PSS:", ", ".join(f"{role} {mib:.0f}" for role, mib in pss.items()))
     print("Stages' p99:", *(f"{stage['p99S']:.2f}" for stage in report["waitBreakdown"]))
+    print(timeline.troubles(TROUBLED_ROWS))
     if report["violations"] or report["invalid"]:
         sys.exit(f"No step counts: {(report['violations'] + report['invalid'])[0]}")
 
