@@ -161,18 +161,7 @@ async fn keep_saving(
         let (number, end, work) = (block.header.number, block.end(), block.heavy_work());
         metrics::gauge!("kestrel_tombstones").set(block.tombstone_count() as f64);
         let result;
-        (result, store) = blocking(move || {
-            if is_last || kestrel_net::threads::knob("KX_BG", 0) == 0 {
-                return (store.save(&offer), store);
-            }
-            let give_way = kestrel_net::threads::yielding();
-            let pool =
-                rayon::ThreadPoolBuilder::new().num_threads(1).thread_name(|_| "checkpoint".into());
-            let pool =
-                pool.start_handler(move |_| (0..2).for_each(|_| give_way())).build().unwrap();
-            (pool.install(|| store.save(&offer)), store)
-        })
-        .await;
+        (result, store) = blocking(move || (store.save(&offer), store)).await;
         saved.send_replace(store.saved());
         match result {
             Ok(()) => {

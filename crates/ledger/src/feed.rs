@@ -58,10 +58,6 @@ pub async fn serve(net: &Net, replica: &Replica<Ledger>, keys: Arc<ServiceKeys>)
     serve_updates(net, publisher, prompt.subscribe(), paced.subscribe());
     serve_sources(net, replica.clone(), sources_version.subscribe());
 
-    let sources_interval = Duration::from_millis(kestrel_net::threads::knob(
-        "KX_SRC",
-        SOURCES_INTERVAL.as_millis() as u64,
-    ));
     let mut applied = replica.applied();
     let [mut beat, mut pace] = [HEARTBEAT_INTERVAL, for_verifiers].map(ticks);
     let (mut sent, mut rounds) = (None, prompt.subscribe());
@@ -91,7 +87,7 @@ pub async fn serve(net: &Net, replica: &Replica<Ledger>, keys: Arc<ServiceKeys>)
         has_unsent_sources = unsent > 0;
         if has_unsent_sources && (unsent >= SOURCES_PER_MESSAGE || now >= sources_due) {
             sources_version.send_replace(version);
-            (sources_due, has_unsent_sources) = (now + sources_interval, false);
+            (sources_due, has_unsent_sources) = (now + SOURCES_INTERVAL, false);
         }
     }
 }

@@ -59,15 +59,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     participants::serve(&node, &replica);
     {
         // On threads of their own, banks' requests are never in a queue with builders' calls.
-        let (banks, beat) = Beat::pool(
-            "banks",
-            BANK_THREADS,
-            Duration::from_millis(kestrel_net::threads::knob(
-                "KX_BEAT",
-                BANK_BEAT.as_millis() as u64,
-            )),
-            BANK_BEAT_FROM_PER_S,
-        )?;
+        let (banks, beat) = Beat::pool("banks", BANK_THREADS, BANK_BEAT, BANK_BEAT_FROM_PER_S)?;
         let _inside = banks.enter();
         let site = api::router(&node, &replica, &genesis_config, reader, keys.clone(), beat);
         node.serve_public(site)?;

@@ -54,11 +54,6 @@ pub fn yielding() -> impl Fn() + Send + Sync + 'static {
     move || _ = own.map(|own| setpriority_process(None, own + NICENESS))
 }
 
-/// An experiment's setting.
-pub fn knob(name: &str, default: u64) -> u64 {
-    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
-}
-
 pub(crate) fn start(runtime: &mut Builder, name: &str) -> io::Result<Handle> {
     let runtime = runtime.enable_all().build()?;
     let handle = runtime.handle().clone();

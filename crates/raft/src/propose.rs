@@ -62,10 +62,7 @@ impl<M: Machine> Proposer<M> {
         let permit = Arc::new(Mutex::new(Permit::Ended));
         let held = permit.clone();
         let spacing = [ENTRY_SPACING, M::CROWDED_SPACING];
-        let is_news =
-            M::CROWDED_SPACING.as_millis() == 15 && kestrel_net::threads::knob("KX_NEWS", 0) == 1;
         let to_raft = Queue::start(spacing, move |commands: Vec<Bytes>, priority, forced_s| {
-            let priority = if is_news { Priority::Urgent } else { priority };
             let (is_tick, held) = (commands.is_empty(), held.clone());
             let is_in_time = move || is_tick || held.lock().covers(forced_s);
             let written = (is_in_time()
@@ -84,16 +81,13 @@ impl<M: Machine> Proposer<M> {
             }
         });
         let leader = status.clone();
-        let to_leader = Queue::start(
-            [FORWARD_SPACING[0], Duration::from_millis(kestrel_net::threads::knob("KX_FWD", 3))],
-            move |commands, priority, forced_s| {
-                let forward = Forward { batch: (commands, priority), forced_s: Some(forced_s) };
-                let done = ask_leader(net.clone(), forward, leader.clone());
-                let decode =
-                    |reply: Bytes| encoding::decode(&reply).expect("it answers a known command");
-                async move { Ok(done.await?.map(decode)) }
-            },
-        );
+        let to_leader = Queue::start(FORWARD_SPACING, move |commands, priority, forced_s| {
+            let forward = Forward { batch: (commands, priority), forced_s: Some(forced_s) };
+            let done = ask_leader(net.clone(), forward, leader.clone());
+            let decode =
+                |reply: Bytes| encoding::decode(&reply).expect("it answers a known command");
+            async move { Ok(done.await?.map(decode)) }
+        });
         Self { to_raft, to_leader, quorum, status, permit }
     }
 

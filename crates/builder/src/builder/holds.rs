@@ -28,8 +28,7 @@ const BARRED_RETRY_MS: u64 = 1_000;
 const FRESH_COPY_MS: u64 = 700;
 /// The lead's calls leave this far apart, unless a block has ended or a call has failed. Each costs every
 /// replica of Harrowgate an entry.
-static SPACING_MS: std::sync::LazyLock<u64> =
-    std::sync::LazyLock::new(|| kestrel_net::threads::knob("KX_SPACING", 10));
+const SPACING_MS: u64 = 10;
 /// No call leaves while this many are in flight, or while those have this [size](Question::size).
 const MOST_IN_FLIGHT: usize = 48;
 const MOST_SIZE_IN_FLIGHT: usize = 2 * MAX_EXTENSION;
@@ -159,7 +158,7 @@ impl Holds {
             (self.run, self.has_run_failed) = ((self.run + 1).max(now_ms * RUNS_PER_MS), false);
         }
         (self.sent_to, self.stale) = (Some((epoch, to)), None);
-        self.spaced_until_ms = now_ms + *SPACING_MS;
+        self.spaced_until_ms = now_ms + SPACING_MS;
         let size = predictions.iter().map(|(question, _)| question.size()).sum();
         let call = ExtendHolds { epoch, after, predictions: predictions.to_vec(), is_caught_up };
         let call = Arc::new(ContinueHolds { call, run: self.run, skipped, versions });

@@ -9,17 +9,16 @@ const CREDIT: Duration = Duration::from_millis(20);
 
 pub(super) struct Pacer {
     next_at: Instant,
-    pub per_s: f64,
 }
 
 impl Pacer {
     pub fn new() -> Self {
-        Self { next_at: Instant::now(), per_s: BYTES_PER_S }
+        Self { next_at: Instant::now() }
     }
 
     /// How long to wait before sending this many bytes.
     pub fn delay(&mut self, bytes: usize) -> Duration {
-        let (now, cost) = (Instant::now(), Duration::from_secs_f64(bytes as f64 / self.per_s));
+        let (now, cost) = (Instant::now(), Duration::from_secs_f64(bytes as f64 / BYTES_PER_S));
         let delay = self.next_at.saturating_duration_since(now + CREDIT);
         self.next_at = self.next_at.max(now) + cost;
         delay

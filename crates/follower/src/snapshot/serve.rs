@@ -50,11 +50,9 @@ pub(crate) fn serve(net: &Net, generation: u64, offered: Offered) {
             // A starting peer may have the turn until then, and comes first.
             Ok(stream::once(block).flat_map(move |block| {
                 match (block, turn.clone().try_acquire_owned()) {
-                    (Some(block), Ok(turn)) => parts(turn, move |mut out| {
-                        out.pacer.per_s = kestrel_net::threads::knob("KX_PACE", 400) as f64 * 1e6;
-                        format::write_snapshot(&block, out)
-                    })
-                    .boxed(),
+                    (Some(block), Ok(turn)) => {
+                        parts(turn, move |out| format::write_snapshot(&block, out)).boxed()
+                    }
                     _ => stream::iter([Ok(Part::Busy)]).boxed(),
                 }
             }))
