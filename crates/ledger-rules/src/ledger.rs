@@ -141,7 +141,7 @@ impl Machine for Ledger {
     type Command = Entry;
     type Reply = Reply;
 
-    /// Under load the lead builder's calls come every 10 ms, and their entries take the writes along.
+    /// Under load the lead builder's calls come every 5 or 10 ms, and their entries take the writes along.
     const CROWDED_SPACING: Duration = Duration::from_millis(15);
     const FORMAT: u32 = 4;
     const OLDEST_FORMAT: u32 = 1;

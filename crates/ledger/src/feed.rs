@@ -25,9 +25,9 @@ use crate::rules::{Ledger, MAX_ENTRIES_PER_UPDATE, SourceFeed, add_commits};
 use crate::service_keys::ServiceKeys;
 
 /// Builders are sent the sources once this many have changed, or this long after the last time. An edit
-/// waits for that, and the cost grows with the messages.
+/// waits for that, so it is less than the time between the lead's calls, whose entries carry the edits.
 const SOURCES_PER_MESSAGE: u64 = 32;
-const SOURCES_INTERVAL: Duration = Duration::from_millis(10);
+const SOURCES_INTERVAL: Duration = Duration::from_millis(3);
 /// More than a full block changes, so that a commit seldom needs two messages.
 const MOST_SOURCES_PER_MESSAGE: usize = 131_072;
 /// A message with no more items than this takes less time to make than to hand to another thread.

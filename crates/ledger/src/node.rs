@@ -30,9 +30,9 @@ const IDLE_TICK_MS: u64 = 75;
 /// The pause between ticks while a mass expiry or a large block is being worked off.
 const TICK_CHECK: Duration = Duration::from_millis(20);
 const BANK_THREADS: usize = 2;
-/// From this many writes a second at one replica, its banks' sockets are read on this beat. One client that
-/// waits for each answer never gets that far.
-const BANK_BEAT_FROM_PER_S: u32 = 400;
+/// From this many writes a second at one replica, its banks' sockets are read on this beat. An edit waits
+/// for the beat twice, which is worth it only if a round gathers about five.
+const BANK_BEAT_FROM_PER_S: u32 = 1_200;
 const BANK_BEAT: Duration = Duration::from_millis(4);
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 

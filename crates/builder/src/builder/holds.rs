@@ -27,8 +27,11 @@ const BARRED_RETRY_MS: u64 = 1_000;
 /// takes over from a lead whose feed is stuck. With no standby, the lead goes on with its old copy.
 const FRESH_COPY_MS: u64 = 700;
 /// The lead's calls leave this far apart, unless a block has ended or a call has failed. Each costs every
-/// replica of Harrowgate an entry.
-const SPACING_MS: u64 = 10;
+/// replica of Harrowgate an entry, and an edit waits for two of them.
+const SPACING_MS: u64 = 5;
+/// After a call of this [size](Question::size), the chain is busy, and CPU is worth more than an edit's wait.
+const BUSY_SIZE: usize = 8;
+const BUSY_SPACING_MS: u64 = 10;
 /// No call leaves while this many are in flight, or while those have this [size](Question::size).
 const MOST_IN_FLIGHT: usize = 48;
 const MOST_SIZE_IN_FLIGHT: usize = 2 * MAX_EXTENSION;
@@ -158,8 +161,8 @@ impl Holds {
             (self.run, self.has_run_failed) = ((self.run + 1).max(now_ms * RUNS_PER_MS), false);
         }
         (self.sent_to, self.stale) = (Some((epoch, to)), None);
-        self.spaced_until_ms = now_ms + SPACING_MS;
         let size = predictions.iter().map(|(question, _)| question.size()).sum();
+        self.spaced_until_ms = now_ms + if size < BUSY_SIZE { SPACING_MS } else { BUSY_SPACING_MS };
         let call = ExtendHolds { epoch, after, predictions: predictions.to_vec(), is_caught_up };
         let call = Arc::new(ContinueHolds { call, run: self.run, skipped, versions });
         self.in_flight.push_back(Sent { call: call.clone(), at_ms: now_ms, size });
