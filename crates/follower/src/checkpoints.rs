@@ -20,6 +20,10 @@ const DUE_WORK: Work = 1_000_000_000;
 const DUE_INTERVALS: f64 = 5.0;
 /// The rest after each. Blocks change many of the same leaves, so one delta for three is cheaper.
 const REST_INTERVALS: f64 = 2.5;
+/// After a large one the rest is an interval for each so many bytes, up to about the blocks that a
+/// restart must derive anyway. On a shared disk, the log's syncs wait behind these bytes.
+const BYTES_PER_INTERVAL: f64 = 8e6;
+const MOST_REST_INTERVALS: f64 = 8.0;
 /// Whoever waits for a certain block gives up if it falls this far behind the offers.
 const OFFERS_AT_ONCE: usize = 16;
 
@@ -163,8 +167,9 @@ async fn keep_saving(
         let result;
         (result, store) = blocking(move || (store.save(&offer), store)).await;
         saved.send_replace(store.saved());
+        rest = about(rest_intervals(*result.as_ref().unwrap_or(&0)));
         match result {
-            Ok(()) => {
+            Ok(_) => {
                 (saved_end, saved_work) = (end, work);
                 metrics::gauge!("kestrel_checkpoint_block").set(number as f64);
                 metrics::histogram!("kestrel_checkpoint_seconds").record(began.elapsed());
@@ -174,6 +179,9 @@ async fn keep_saving(
                 metrics::counter!("kestrel_checkpoint_failures_total").increment(1);
             }
         }
-        rest = about(REST_INTERVALS);
     }
+}
+
+fn rest_intervals(written_bytes: u64) -> f64 {
+    (written_bytes as f64 / BYTES_PER_INTERVAL).clamp(REST_INTERVALS, MOST_REST_INTERVALS)
 }

@@ -25,6 +25,7 @@ use kestrel_protocol::{BlockHash, Params, Proposal};
 use super::format::{self, Base, Summary};
 use super::{Saved, StartError};
 
+const LEAST_DELTAS: u64 = 16;
 const MAX_DELTAS: u64 = 512;
 /// Writes are synced in pieces of this size, so that no other sync on the disk waits behind more.
 pub(super) const SYNC_BYTES: u64 = 4 << 20;
@@ -32,12 +33,6 @@ pub(super) const SYNC_BYTES: u64 = 4 << 20;
 const SNAPSHOT: &str = "image";
 const DELTA: &str = "delta";
 pub(super) const PROVISIONAL: &str = ".provisional";
-
-/// A new snapshot is written when the deltas reach this size, give or take a third so that nodes do
-/// not all write theirs at once. Less would write more, and more would need a larger disk.
-fn delta_budget(snapshot_bytes: u64) -> u64 {
-    snapshot_bytes.clamp(128 << 20, 1 << 30).max(snapshot_bytes / 3)
-}
 
 pub(super) fn folder(node: &Node) -> PathBuf {
     node.data_dir.join("checkpoints")
@@ -73,6 +68,15 @@ impl Last {
     fn new() -> Self {
         let jitter = rand::random_range(0.67..1.33);
         Self { base: None, snapshot_bytes: 0, delta_bytes: 0, deltas: 0, jitter }
+    }
+
+    /// A new snapshot is written when the deltas reach this size, give or take a third so that nodes do
+    /// not all write theirs at once. Less would write more, and more would need a larger disk and slow
+    /// a start. Large deltas get more, or snapshots would come every minute and be half of the bytes.
+    fn delta_budget(&self) -> u64 {
+        let for_large =
+            (LEAST_DELTAS * self.delta_bytes / self.deltas.max(1)).min(3 * self.snapshot_bytes);
+        self.snapshot_bytes.max(for_large).clamp(128 << 20, 1 << 30).max(self.snapshot_bytes / 3)
     }
 
     fn count_delta(&mut self, bytes: u64) {
@@ -190,15 +194,15 @@ impl Store {
     }
 
     /// Makes a later block the one that [`Store::open`] gives. After an error, it gives that block
-    /// or an earlier one.
-    pub fn save(&mut self, offer: &Offer) -> io::Result<()> {
+    /// or an earlier one. Returns the bytes written.
+    pub fn save(&mut self, offer: &Offer) -> io::Result<u64> {
         self.settle(offer)?;
         let (block, last) = (&*offer.block, &self.last);
         let number = block.header.number;
         if self.saved().is_some_and(|saved| saved.number >= number) {
-            return Ok(());
+            return Ok(0);
         }
-        let budget = delta_budget(last.snapshot_bytes) as f64;
+        let budget = last.delta_budget() as f64;
         let spent =
             f64::max(last.delta_bytes as f64 / budget, last.deltas as f64 / MAX_DELTAS as f64);
         let base = last.base.as_ref().filter(|_| spent < last.jitter);
@@ -225,9 +229,9 @@ impl Store {
         self.last.base = Some(block.into());
         if !is_committed {
             self.provisional.push_back(Provisional { path, number, hash: block.hash() });
-            return Ok(());
+            return Ok(bytes);
         }
-        self.remove_replaced_by(&path)
+        self.remove_replaced_by(&path).map(|()| bytes)
     }
 
     /// Removes the provisional files that do not lead to `offer`, and renames those that are committed.
@@ -349,5 +353,21 @@ impl Write for SyncingWriter<'_> {
 
     fn flush(&mut self) -> io::Result<()> {
         self.file.sync_data()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_large_deltas_may_outgrow_their_snapshot_and_never_past_a_gibibyte() {
+        let budget_mib = |snapshot_mib: u64, delta_mib: u64| {
+            let mut last = Last { snapshot_bytes: snapshot_mib << 20, ..Last::new() };
+            (0..3).for_each(|_| last.count_delta(delta_mib << 20));
+            last.delta_budget() >> 20
+        };
+        assert_eq!([2, 40, 80].map(|it| budget_mib(370, it)), [370, 640, 1_024]);
+        assert_eq!([budget_mib(40, 40), budget_mib(9_000, 300)], [128, 3_000]);
     }
 }

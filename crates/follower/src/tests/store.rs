@@ -30,9 +30,9 @@ impl Disk {
             store = store.without_base();
             store.save(&disk.history.blocks[number].clone().into()).unwrap();
         }
-        deltas
-            .iter()
-            .for_each(|&number| store.save(&disk.history.blocks[number].clone().into()).unwrap());
+        deltas.iter().for_each(|&number| {
+            _ = store.save(&disk.history.blocks[number].clone().into()).unwrap()
+        });
         disk
     }
 
@@ -253,7 +253,7 @@ fn whichever_sync_of_a_delta_fails_a_restart_gives_the_blocks_saved_after_it() {
             return assert!(after > 1);
         }
         drop(fault);
-        save(3).and_then(|()| save(4)).unwrap();
+        save(3).and_then(|_| save(4)).unwrap();
         assert_eq!(disk.restart(u64::MAX), 4, "after {after} syncs");
     }
 }
