@@ -254,7 +254,10 @@ impl Ledger {
                 return self.book.read_ahead(writes.iter().filter_map(source));
             }
             Command::Extend { call, .. } => call,
-            Command::Continue { call, .. } => &call.call,
+            Command::Continue { call, .. } => {
+                self.read_notices_ahead(call.versions.last().map_or(0, |last| last.version));
+                &call.call
+            }
             _ => return,
         };
         self.book.read_ahead(legs_of(call).map(Leg::source));

@@ -122,6 +122,14 @@ impl Ledger {
         self.holds.notices.queue.of_bank(write.party)?.commands.get(&write.command_id).copied()
     }
 
+    /// Brings the sources of the first notices up to this version into the cache, as many as stay there.
+    pub(crate) fn read_notices_ahead(&self, version: u64) {
+        const MOST: usize = 1_024;
+        let first = self.holds.notices.queue.notices().iter().take(MOST);
+        let due = first.take_while(|notice| notice.version <= version);
+        self.book.read_ahead(due.filter_map(|notice| Some(notice.pending.shown()?.0)));
+    }
+
     /// An open source as builders see it, which is after its notices.
     pub(crate) fn announced(&self, id: B256, open: &Allocation) -> Option<Source> {
         let Some(waiting) = self.holds.notices.queue.of_source(id) else {
