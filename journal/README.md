@@ -35,6 +35,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | Entry | Summary | Overturned by |
 | --- | --- | --- |
 | [a-commit-of-64000-legs](a-commit-of-64000-legs.md) | A commit carries no legs, settles them at once, and writes their records in slices. |  |
+| [an-edit-waits-for-two-calls](an-edit-waits-for-two-calls.md) | The spacing that saves CPU at the highest rates took an edit's p99 from 22 to 37 ms. A chain that is not busy now does without most of it. |  |
 | [cheap-rewinds](cheap-rewinds.md) | Keep rewound transactions as speculations, so that running them again is cheap. | [hold-list](hold-list.md), [executor-interface](executor-interface.md) |
 | [deadlines](deadlines.md) | Harrowgate enforces one time to settle, with a mark that never falls and a cut-off for each block. | [a-recovery-refuses-what-it-cannot-prove](a-recovery-refuses-what-it-cannot-prove.md), for what a restore spares |
 | [denials-in-the-log](denials-in-the-log.md) | Execute as if every leg were held, and rewind when a denial arrives in the log. | [hold-list](hold-list.md) |
@@ -355,6 +356,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | [figures-over-time](figures-over-time.md) | Earlier figures, commit by commit. |  |
 | [floods-and-faults-on-eight-cores](floods-and-faults-on-eight-cores.md) | The first timings of floods and machine faults under version 2, and what they missed. | Floods: [an-income-for-heavy-work](an-income-for-heavy-work.md) |
 | [many-machines](many-machines.md) | What only separate machines showed, such as both of a block's proofs at one site. |  |
+| [one-machine-waits-for-its-disk](one-machine-waits-for-its-disk.md) | One machine sheds because its one disk stalls about every 40 s. Checkpoints now write half as much, which does not end the stalls. |  |
 | [rate-on-dedicated-machines](rate-on-dedicated-machines.md) | With a machine for each node, one executing thread limits the rate. |  |
 | [the-highest-rate-of-one-machine](the-highest-rate-of-one-machine.md) | One machine's rate and CPU beside 0.3.0's, and the profile behind each miss. |  |
 | [the-rate-on-thirty-machines](the-rate-on-thirty-machines.md) | Parts that each carry 400,000 a second make a cluster that carries about 200,000, and why. |  |
