@@ -10,4 +10,6 @@ Some of a client's resends had no coin, or had passed their `acceptBefore` in th
 
 **The fix.** Only a send that finds no room stops the line or renews that mark.
 
-**Test.** Only the finder's script shows the fix. `a_resend_that_has_to_be_rejected_does_not_stop_its_clients_line` also passes without it, probably since its pause of 1 s lets the line lapse, and has yet to be replaced.
+That left the same trap for a client that also had other sends shed, so such a send is now [judged once it has been put off for 2 s](a-gate-kept-itself-shedding-after-a-lost-site.md).
+
+**Test.** `a_resend_that_has_to_be_rejected_does_not_stop_its_clients_line`. Its first version passed without the fix, probably since its pause of 1 s let the line lapse. It now resends with no pause, and keeps its client among those that are being shed.
