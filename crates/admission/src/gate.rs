@@ -300,8 +300,10 @@ impl State {
     /// How long work may hold its ticket.
     fn allowance(&self, is_shedding: bool, now: Instant) -> Duration {
         let [units, waited_for] = self.services.map(|it| it.per_s(now));
+        // Both rates fade to zero at an idle gate, and not at the same moment.
+        let mean = waited_for / units.max(1.0);
         // Work that just misses one trip to a distant site waits for the next.
-        let services = (waited_for / units).max(1.0) + 1.0;
+        let services = mean.max(1.0) + 1.0;
         self.shape.delay / if is_shedding { 2 } else { 1 } + self.service().mul_f64(services)
     }
 }

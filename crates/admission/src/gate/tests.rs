@@ -291,3 +291,13 @@ async fn only_a_request_like_one_that_was_just_shed_may_follow_it() {
     sleep(crate::SHEDDING_LASTS).await;
     assert!(!may_follow(&Caller::of_token(5), 1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_time_that_work_may_take_stays_bounded_however_long_the_gate_is_idle() {
+    let (gate, trip) = (Gate::new(SHAPE), Duration::from_millis(100));
+    gate.arrive(&Caller::default(), 1).enter(&[1], || usize::MAX).await[0].note_service(trip, 4);
+    for _ in 0..3_600 {
+        assert!(gate.time_inside() <= SHAPE.delay + 5 * trip);
+        sleep(Duration::from_secs(1)).await;
+    }
+}
