@@ -20,7 +20,7 @@ pub(crate) struct Contact {
     list_len: u64,
     /// How far the log and the ledger have said that their feeds reach.
     ends: [u64; 2],
-    /// Each group's time in the last batch that had one, and when either last advanced.
+    /// The latest time that each group has shown, and when either last advanced.
     times_ms: [u64; 2],
     pub moved_at: Option<Instant>,
 }
@@ -52,10 +52,11 @@ impl Contact {
         }
     }
 
+    /// A replica that is behind goes through times that are long past, also while it is cut off.
     pub fn saw_time(&mut self, group: Role, time_ms: u64) {
         let known_ms = &mut self.times_ms[usize::from(group != Role::Log)];
-        if std::mem::replace(known_ms, time_ms) < time_ms {
-            self.moved_at = Some(Instant::now());
+        if time_ms > *known_ms {
+            (*known_ms, self.moved_at) = (time_ms, Some(Instant::now()));
         }
     }
 
@@ -123,6 +124,19 @@ mod tests {
         assert!(!is_cut_off(&[Role::Log], &[9; 5]).await);
         assert!(!is_cut_off(&[Role::Log], &[9, 9, 0, 4, 9]).await);
         assert!(is_cut_off(&[Role::Log], &[9, 9, 0, 9, 10]).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_old_news_of_a_replica_that_is_behind_does_not_show_that_its_group_moves() {
+        let (mut contact, cut_at) = (Contact::default(), Instant::now());
+        contact.saw_time(Role::Ledger, 40_000);
+        for time_ms in [20_000, 30_000, 40_000] {
+            tokio::time::advance(Duration::from_secs(1)).await;
+            contact.saw_time(Role::Ledger, time_ms);
+            assert_eq!(contact.moved_at, Some(cut_at));
+        }
+        contact.saw_time(Role::Ledger, 43_000);
+        assert_eq!(contact.moved_at, Some(Instant::now()));
     }
 
     #[tokio::test(start_paused = true)]
