@@ -540,6 +540,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A distant prover never learnt a rotated key](bugs/distant-provers-and-a-new-key.md)
 - [A narrow link carries streams that nobody reads](bugs/narrow-links-carry-abandoned-streams.md)
 - [A new standby waited 20 s for a twin that got nowhere](bugs/new-standby-waited.md)
+- [Old news ended a node's isolation](bugs/old-news-ended-a-nodes-isolation.md)
 - [An rpc node that reached only a follower of the log served an undone block](bugs/only-the-logs-leader-knew-the-head.md)
 - [Shared connections collapsed a node at its plain URL](bugs/shared-connections-collapsed-the-plain-url.md)
 - [A node that had to start over exited if its program had been installed again](bugs/starting-over-after-a-reinstall.md)
@@ -820,12 +821,16 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A crowd made admission quadratic](bugs/a-crowd-made-admission-quadratic.md)
 - [A log leader that could not reach Harrowgate kept the old backlog limit](bugs/a-cut-off-leader-kept-the-old-backlog.md)
 - [A flood of simulations at a front ended others' subscriptions](bugs/a-flood-at-a-front-ended-subscriptions.md)
+- [A gate kept itself shedding after a lost site](bugs/a-gate-kept-itself-shedding-after-a-lost-site.md)
 - [An error that quoted a long string took fifty times its size](bugs/a-quoted-string-filled-memory.md)
 - [A rejected resend stopped its client's line](bugs/a-rejected-resend-stopped-its-clients-line.md)
 - [A replica's memory grew at a steady load](bugs/a-replicas-memory-grew.md)
+- [A reused nonce held up its batch](bugs/a-reused-nonce-held-up-its-batch.md)
 - [A sleeping HTTP/2 wallet held a drain](bugs/a-sleeping-http2-wallet-held-a-drain.md)
 - [Access lists and estimates filled an rpc node's memory](bugs/access-lists-filled-memory.md)
+- [An idle gate divided by zero](bugs/an-idle-gate-divided-by-zero.md)
 - [An outage after a raised backlog stopped rpc nodes reading the log](bugs/an-outage-after-a-raised-backlog.md)
+- [An rpc node was ready while far behind](bugs/an-rpc-node-was-ready-while-far-behind.md)
 - [One bank's listings filled a replica's memory](bugs/archived-reads-fill-memory.md)
 - [Large batches closed one another's connections](bugs/batches-closed-one-another.md)
 - [A few batches froze an rpc node, and one starved itself](bugs/batches-hold-the-node.md)

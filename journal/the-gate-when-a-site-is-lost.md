@@ -78,6 +78,16 @@ Each row is one run, with the leaders' site cut off for a minute. The later buil
 
 In the first of those runs, the site's return shed 81,000, because its rpc nodes [were ready too soon](bugs/an-rpc-node-was-ready-while-far-behind.md).
 
+With every change, at 150,000 a second, the surviving nodes shed nothing, and neither did the return. [The nodes that were cut off](bugs/old-news-ended-a-nodes-isolation.md) did.
+
+## What it costs
+
+**A true overload.** Six cores of a busy machine were offered 90,000 a second for 20 s, between loads of 8,000. The builds before and after alternated, twice each. The other work on the machine swamped the rates, which were 14,000 and 44,000 before and 30,000 and 37,000 after.
+The slowest acceptance took 1.3 and 1.6 s before, and 2.1 and 2.2 s after, probably since a node that a flood starves looks stalled for 0.2 to 0.4 s. Both builds shed nothing from 5 s after the overload on.
+
+**A long outage.** 1,000 wallets paid 2,500 a second through one core, and the log was away for 40 s. Meanwhile the node shed 65,000 resends a second with 0.35 of its core, where it had shed 18,000 with 0.19, since fewer answers are slow. The backlog still drained in about 20 s.
+That drain refuses 12,000 to 17,000 payments, before and after. With no bad legs in the load it refused none, so those stood behind a refused nonce of their own wallet's, and the line is not their cause.
+
 ## What is left
 
 - A pause of over about 3 s still sheds, and the unluckiest resend then waits two to three times the pause. With several nodes it can wait as long as the backlog takes to drain, since no node knows the true order. Past 30 s, later nonces are refused.

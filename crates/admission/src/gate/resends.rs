@@ -229,7 +229,7 @@ mod tests {
         [own, other].into_iter().for_each(|client| resends.note_shed(client, &hashes, None));
         resends.note_shed(own, &hashes[..100], None);
         assert!(!resends.has_line(own) && !resends.has_line(other));
-        sleep(SLACK + STEP).await;
+        sleep(Duration::from_secs(5) + STEP).await;
         resends.note_shed(own, &hashes, None);
         assert!(resends.has_line(own) && !resends.has_line(other));
         assert_eq!(resends.call(own, &[10_000, 0, 10_001].map(hash), false).count, 2);

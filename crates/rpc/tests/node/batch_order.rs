@@ -240,14 +240,15 @@ async fn a_batch_of_a_thousand_sends_takes_one_trip_to_the_log() {
     let wallet = alice();
     let batch = Vec::from_iter((0..1_000).map(|nonce| wallet.pay(nonce, PAYEE, 1)));
     world.stores().delayed = Some(Vec::new());
-    let first_count = || Some(world.stores().delayed.as_ref()?.first()?.1.txs.count);
+    // No append is answered, so each is the first of its request. A stall can shed the end of one request.
+    let is_whole = || world.stores().delayed.iter().flatten().any(|it| it.1.txs.count == 1_000);
     let resending = async {
         loop {
             send_batch(&rpc, &Vec::from_iter(&batch)).await;
         }
     };
     tokio::select! {
-        () = until(async || first_count().is_some()) => assert_eq!(first_count(), Some(1_000)),
+        () = until(async || is_whole()) => {}
         never = resending => never,
     }
 }
