@@ -26,7 +26,7 @@ Having the impatient generator leave a node that sheds took another run only fro
 | Make the one generator patient | Its gain would count as the product's, and impatient clients exist. |
 | Keep the client that we had by then, which followed `/ready`, had a budget for copies, and still preferred the quickest node | It was like neither real kind, and no earlier figure was measured with it. |
 | A key for each delay and rule | Nobody would run the combinations. |
-| **`clients = "impatient"` or `"patient"`** | Chosen. The first is the client of the runs above. It is the default, so that no existing test's load became lighter. |
+| **`clients = "impatient"` or `"patient"`** | Chosen. The first is the client of the runs above. It is the default, since it is the heavier. |
 
 The patient client does not share the health that other calls record for a node, since one slow status query would then take a node out of the rotation. It rests a node for only 100 ms after a failed request.
 With the usual second, the first node to answer after an election would get all the load.
@@ -45,7 +45,7 @@ A wallet gave up a shed send even if another copy had had no answer, and signed 
 | **Send no more, wait for the copies that are under way, and resend only if one ends with no answer** | Chosen. Resending is what the manual tells a wallet in doubt to do. |
 
 A send whose every copy was shed is now known not to be in doubt. So the checker requires that it has no outcome, and the generator no longer asks about each one after the run, which took minutes at about 500 queries a second for each node.
-The cost is that `notAccepted` no longer counts every send that was shed, so the report has `shed`.
+One cost is that no workload now signs a nonce twice while it is in doubt, so the fault tests seldom load that slow path. Another is that `notAccepted` no longer counts every send that was shed, so the report has `shed`.
 
 ## Listeners
 

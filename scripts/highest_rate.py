@@ -195,6 +195,8 @@ def main() -> None:
     print(timeline.troubles(TROUBLED_ROWS))
     if report["violations"] or report["invalid"]:
         sys.exit(f"No step counts: {(report['violations'] + report['invalid'])[0]}")
+    if report.get("late"):
+        sys.exit(f"No step counts: {report['late']} ended only after the drain")
 
 
 if __name__ == "__main__":

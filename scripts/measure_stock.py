@@ -28,6 +28,7 @@ def summary(name: str, report: dict[str, Any]) -> Iterator[str]:
     roles = (role for role in ("front", "rpc", "generator") if role in cpu)
     costs = ", ".join(f"{role} {1e6 * cpu[role] / paid:.0f}" for role in roles)
     broken = sorted({violation["promise"] for violation in report["violations"]})
+    broken += [key for key in ("invalid", "late") if report.get(key)]
     yield (
         f"{name}: {costs} µs; {report['notAccepted']} of {report['offered']} turned away, "
         f"{report['open']} open, broken {broken}, {report['wallets']['mostBytes']} bytes at most"

@@ -22,6 +22,8 @@ def phase(figures: dict[str, Any], floor_s: float) -> str:
 
 def lines(report: dict[str, Any]) -> Iterator[str]:
     problems = report["violations"] + report["invalid"]
+    if report.get("late"):
+        problems.append(f"{report['late']} ended only after the drain")
     yield (
         f"{report['open']} open, {report['unexplainedRefusals']} unexplained, "
         f"{report['wrongPredictions']} wrong predictions, elections {report['elections']}, "

@@ -234,6 +234,8 @@ def judge(cell: Cell, report: dict[str, Any], progress: str) -> Result:
     is_draining = last < first or last <= usual["offeredPerS"] * (usual["p99S"] + BLOCK_INTERVAL_S)
     judged = after[RECOVER_WITHIN_S // PHASE_S :]
     problems = [*sorted({it["promise"] for it in report["violations"]}), *report["invalid"]]
+    if report.get("late"):
+        problems.append(f"{report['late']} ended only after the drain")
     return {
         "holds": all(map(is_usual, judged)) and is_draining and not problems,
         "backAfterS": back_after_s,

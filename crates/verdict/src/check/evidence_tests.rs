@@ -50,6 +50,8 @@ fn an_outcome_after_the_drain_fails_the_run_unless_it_had_to_wait_for_a_nonce() 
     history.blocks[1].refused[1] = (BEHIND, Some(Reason::NonceGap));
     let report = report_of(&history);
     assert_eq!((report.late, report.violations.len(), report.passed()), (1, 0, false));
+    history.blocks[1].seen = at(60_000);
+    assert_eq!(report_of(&history).late, 2, "no nonce is waited for so long");
 }
 
 #[test]

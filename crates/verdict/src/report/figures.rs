@@ -356,12 +356,18 @@ impl Facts<'_> {
 
     /// What waits for a missing nonce is refused only after 30 s, however short the drain is.
     fn late(&self) -> usize {
+        let nonce_wait = refusals::QUEUED_FOR + self.workload.floor() + refusals::CLOCK_SKEW;
         let is_late = |at: Time| self.history.drain_end.is_some_and(|end| at > end);
         let txs = self.history.txs.iter().zip(&self.fates).filter(|(tx, fate)| match **fate {
             Fate::Refused {
                 reason: Some(Reason::NonceGap | Reason::EarlierTransactionRefused),
-                ..
-            } => false,
+                block,
+            } if self.history.blocks[block as usize].seen
+                - tx.accepted_at().unwrap_or(tx.scheduled)
+                <= nonce_wait =>
+            {
+                false
+            }
             Fate::Finalized { block, .. } | Fate::Refused { block, .. } => is_late(
                 *self.receipts.get(&tx.hash).unwrap_or(&self.history.blocks[block as usize].seen),
             ),

@@ -13,9 +13,9 @@ use crate::{
 };
 
 /// How far Harrowgate's clock may run ahead of the generator's.
-const CLOCK_SKEW: Duration = Duration::from_secs(1);
+pub const CLOCK_SKEW: Duration = Duration::from_secs(1);
 /// How long a chain with the default parameters keeps an early nonce queued.
-const QUEUED_FOR: Duration = Duration::from_secs(30);
+pub const QUEUED_FOR: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::VariantArray)]
 #[serde(rename_all = "camelCase")]
