@@ -9,7 +9,7 @@
 
 ## Where it went
 
-`scripts/lost-site` showed the same times as 20 machines had. The split is counted from the rules, and the last column of each row was measured.
+`scripts/lost-site` showed the same times as 20 machines had. The split is counted from the rules, and the last two columns were measured, all in ms.
 
 | Winner | The last message's way | Silence | Pause | Pre-vote | Stands | Serves |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -60,7 +60,7 @@ On 28 machines at 100,000 a second, the log's new leader served 1.05 s after the
 
 ## What it costs
 
-In that run a log replica sent 70 to 105 MB of padding within 15 s of the load's start, and an rpc node 12 MB. They then sent almost none until the lost site returned. By the rule, a connection gets another 2 MiB every five minutes.
+In that run a log replica sent 60 to 105 MB of padding within 15 s of the load's start, and an rpc node 12 MB. They then sent almost none until the lost site returned. By the rule, a connection gets another 2 MiB every five minutes.
 A replica keeps up to five more connections to each far one.
 
 ## What stays cold

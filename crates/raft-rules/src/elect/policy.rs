@@ -151,7 +151,16 @@ impl Policy {
 
     /// How long a candidate is given to win.
     pub fn election_ms(&self) -> u64 {
-        (LOYALTY_MS + 2 * self.sync_ms()) << self.failed.min(MOST_DOUBLINGS)
+        self.election_ms_with(self.sync_ms())
+    }
+
+    /// The same among the voters that answer. It does not grow with the silence of those that have exited.
+    pub fn running_election_ms(&self) -> u64 {
+        self.election_ms_with(self.peers.vouching_sync_ms().min(LONGEST_MS))
+    }
+
+    fn election_ms_with(&self, sync_ms: u64) -> u64 {
+        (LOYALTY_MS + 2 * sync_ms) << self.failed.min(MOST_DOUBLINGS)
     }
 
     fn loyal_until_ms(&self) -> u64 {

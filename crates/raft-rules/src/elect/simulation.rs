@@ -341,6 +341,18 @@ fn a_leader_that_resigns_is_replaced_before_any_timeout_by_a_replica_that_stays(
 }
 
 #[test]
+fn a_leader_has_no_more_patience_for_a_successor_once_its_peers_have_stopped() {
+    for seed in 0..2 {
+        let mut world = World::new(seed, healthy());
+        let leader = world.leader();
+        (0..).zip(&mut world.replicas).for_each(|(id, it)| it.machine.is_dead = id != leader);
+        world.run(7_000);
+        let policy = &world.replicas[leader].policy;
+        assert!(!policy.peers.others_can_go_on() && policy.running_election_ms() < 300);
+    }
+}
+
+#[test]
 fn a_replica_with_no_permit_is_elected_only_if_no_other_has_one() {
     for (seed, do_all_lack) in itertools::iproduct!(0..2 * SEEDS, [false, true]) {
         let mut world = World::new(seed, healthy());

@@ -31,12 +31,11 @@ const POLLS_FOR_A_PERMIT: u32 = 4;
 pub async fn when_draining<M: Machine>(replica: &Replica<M>, hold: Hold) -> ! {
     hold.due().await;
     let (raft, elections) = (&replica.0.raft, &replica.0.elections);
-    // Later it would grow with the silence of replicas that have exited, as at a full stop.
-    let patience = ELECTIONS * elections.election_time();
     elections.with(|policy, _| policy.peers.own.is_draining = true);
     // A ledger serves banks for a while yet, and may be elected again.
     let (mut hold, mut attempts) = (Some(hold), 0);
     loop {
+        let patience = patience(replica);
         // A group that will halt anyway, as at a full stop, has nothing to wait for.
         if !raft.is_leader() || !wait_until(patience, || can_resign(replica)).await {
             hold = None;
@@ -70,7 +69,7 @@ pub async fn when_it_cannot_serve<M: Machine>(replica: &Replica<M>) -> ! {
 
 /// Has another voter lead, if one can. It goes on to its end even if its caller gives up.
 pub async fn hand_over<M: Machine>(replica: &Replica<M>, successor: Option<MemberId>) -> bool {
-    let (replica, patience) = (replica.clone(), ELECTIONS * replica.0.elections.election_time());
+    let (replica, patience) = (replica.clone(), patience(replica));
     let attempt = async move {
         // The others' reports may be a probe old, as when they have only just rejoined.
         wait_until(patience, || can_resign(&replica)).await
@@ -103,6 +102,11 @@ pub async fn to_join_ledger<M: Machine>(replica: &Replica<M>, net: &Net) -> ! {
                 (ledger, MOST_APART.min(due * APART_GROWTH), Duration::ZERO);
         }
     }
+}
+
+/// For each wait of an attempt. Only the replicas that still answer can give a successor.
+fn patience<M: Machine>(replica: &Replica<M>) -> Duration {
+    ELECTIONS * Duration::from_millis(replica.0.elections.with(|it, _| it.running_election_ms()))
 }
 
 fn can_resign<M: Machine>(replica: &Replica<M>) -> bool {
