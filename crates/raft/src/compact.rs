@@ -1,6 +1,7 @@
 //! Drops the old end of the Raft log.
 
 use std::{
+    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -37,6 +38,9 @@ impl CatchUps {
 
 /// Keeps a log a sixteenth the size of the tables. To replay a longer one would take more time
 /// than to copy them.
+///
+/// It also keeps what a running voter has yet to get, as Raft does for a leader. If this replica came to
+/// lead and needed that voter, nothing would commit until it had copied the tables.
 pub async fn run<M: Machine>(
     replica: &Replica<M>,
     log: &Log,
@@ -55,20 +59,42 @@ pub async fn run<M: Machine>(
         });
         let tables_bytes = tables_bytes.await;
         let (span, bytes) = (log.span(), log.size_bytes());
-        let entries = span.end - span.start;
         metrics::gauge!("kestrel_raft_log_bytes").set(bytes as f64);
         metrics::gauge!("kestrel_raft_tables_bytes").set(tables_bytes as f64);
         if catch_ups.any() && bytes < MAX_KEPT_FOR_COPY_BYTES {
             continue;
         }
         let kept_bytes = (tables_bytes / 16).min(MAX_KEPT_BYTES).max(min_kept_bytes);
-        let excess = (entries * bytes.saturating_sub(kept_bytes) / bytes.max(1))
-            .max(entries.saturating_sub(MAX_KEPT_ENTRIES));
+        let others = replica.0.elections.with(|it, _| Vec::from_iter(it.peers.growing_logs()));
+        let excess = excess(span.clone(), bytes, kept_bytes, &others);
         if excess > 0 {
             // Raft purges no further than its last snapshot, which is a synced checkpoint.
             let trigger = replica.0.raft.trigger();
             trigger.snapshot().await.map_err(Fatal::raft)?;
             trigger.purge_log(span.start + excess - 1).await.map_err(Fatal::raft)?;
         }
+    }
+}
+
+/// How many entries to drop from a log with this `span` and size, while `others` end at these indexes.
+fn excess(span: Range<u64>, bytes: u64, kept_bytes: u64, others: &[u64]) -> u64 {
+    let entries = span.end - span.start;
+    let over = |limit_bytes| entries * bytes.saturating_sub(limit_bytes) / bytes.max(1);
+    // A voter that is behind the start needs a copy anyway.
+    let unneeded = others.iter().filter_map(|last| (last + 1).checked_sub(span.start));
+    let bounds = over(MAX_KEPT_BYTES).max(entries.saturating_sub(MAX_KEPT_ENTRIES));
+    unneeded.fold(over(kept_bytes), u64::min).max(bounds)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn entries_are_kept_for_a_voter_that_can_still_use_them_up_to_the_bound() {
+        let dropped = |mib: u64, others| excess(100..500, mib << 20, 100 << 20, others);
+        assert_eq!([&[][..], &[499], &[499, 98]].map(|others| dropped(400, others)), [300; 3]);
+        assert_eq!([&[499, 149][..], &[99]].map(|others| dropped(400, others)), [50, 0]);
+        assert_eq!(dropped(2_048, &[149]), 200);
     }
 }

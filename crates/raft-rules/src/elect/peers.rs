@@ -27,6 +27,8 @@ const OWN_SYNC_DISCOUNT: u64 = 4;
 const FRESH_MS: u64 = 500;
 /// On a full link, a connection's bytes may come this far apart.
 pub const TURN_ON_LINK_MS: u64 = 1_000;
+/// A log counts as growing for this long, which outlasts an election and a few lost packets.
+const GROWING_MS: u64 = 5_000;
 /// Syncing and applying that take longer than this are worth timing closely.
 const QUICK_MS: u64 = 20;
 /// By how much a replica must exceed twice the group's median to be called slow.
@@ -80,6 +82,8 @@ struct Peer {
     /// When the newest probe that has been answered was sent.
     answered_ms: u64,
     applying: Peak,
+    /// When it last reported a longer log than before.
+    grown_ms: Option<u64>,
 }
 
 /// The highest recent reading.
@@ -157,6 +161,9 @@ impl Peers {
     pub fn hear(&mut self, from: MemberId, report: Report, asked_ms: Option<u64>, now_ms: u64) {
         let Some(peer) = self.others.get_mut(&from) else { return };
         peer.applying.observe(report.apply_ms, now_ms);
+        if peer.report.last_index.is_some_and(|before| report.last_index > Some(before)) {
+            peer.grown_ms = Some(now_ms);
+        }
         (peer.report, peer.reported_ms) = (report, Some(now_ms));
         if let Some(asked_ms) = asked_ms {
             peer.answered_ms = peer.answered_ms.max(asked_ms);
@@ -229,6 +236,13 @@ impl Peers {
     pub fn compare_log(&self, id: MemberId) -> Ordering {
         let ends = self.report(id).last_index.zip(self.own.last_index);
         ends.map_or(Ordering::Equal, |(theirs, own)| theirs.cmp(&own))
+    }
+
+    /// Where the logs of the other voters end, if they are growing.
+    pub fn growing_logs(&self) -> impl Iterator<Item = u64> {
+        let grows =
+            |peer: &&Peer| peer.grown_ms.is_some_and(|at_ms| self.measured_ms < at_ms + GROWING_MS);
+        self.others.values().filter(grows).filter_map(|peer| peer.report.last_index)
     }
 
     /// How long a majority takes to sync what `id` sends, and to say so.

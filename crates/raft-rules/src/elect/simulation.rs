@@ -353,6 +353,19 @@ fn a_leader_has_no_more_patience_for_a_successor_once_its_peers_have_stopped() {
 }
 
 #[test]
+fn only_logs_that_have_lately_grown_are_waited_for() {
+    let mut world = World::new(0, healthy());
+    let (leader, follower) = (world.leader(), (world.leader() + 1) % 3);
+    let growing = |it: &World| Vec::from_iter(it.replicas[leader].policy.peers.growing_logs());
+    assert_eq!(growing(&world), [0; 0]);
+    world.replicas[follower].last = Some((world.replicas[follower].vote, 7));
+    world.run(1_000);
+    assert_eq!(growing(&world), [7]);
+    world.run(6_000);
+    assert_eq!(growing(&world), [0; 0]);
+}
+
+#[test]
 fn a_replica_with_no_permit_is_elected_only_if_no_other_has_one() {
     for (seed, do_all_lack) in itertools::iproduct!(0..2 * SEEDS, [false, true]) {
         let mut world = World::new(seed, healthy());
