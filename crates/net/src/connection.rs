@@ -52,6 +52,8 @@ pub struct Connection {
     /// What is left of [`BUFFER_BYTES`].
     room: Semaphore,
     writer: AtomicWaker,
+    /// For requests that are sent whole, one after the other.
+    pub turn: tokio::sync::Mutex<()>,
     /// Only a callee has one, since a caller chooses how many calls it makes.
     intake: Option<Intake>,
 }
@@ -107,8 +109,8 @@ impl Connection {
     }
 
     pub fn with_intake(intake: Option<Intake>) -> Arc<Self> {
-        let (state, writer) = Default::default();
-        Arc::new(Self { state, room: Semaphore::new(BUFFER_BYTES), writer, intake })
+        let (state, writer, turn) = Default::default();
+        Arc::new(Self { state, room: Semaphore::new(BUFFER_BYTES), writer, turn, intake })
     }
 
     pub fn is_closed(&self) -> bool {

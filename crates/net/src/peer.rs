@@ -120,14 +120,14 @@ struct Attempt {
 }
 
 impl Attempt {
-    /// The call lasts as long as this stream does.
+    /// The call lasts as long as this stream does. `moved` is told of the bytes of each frame.
     fn replies<T: DeserializeOwned>(
         self,
-        progress: Progress,
+        mut moved: impl FnMut(usize),
     ) -> impl Stream<Item = Result<T, CallError>> + Unpin {
         self.call.exchange.clone().messages(move |bytes| {
             let _attempt = &self;
-            progress.note(bytes);
+            moved(bytes);
         })
     }
 }
@@ -270,17 +270,22 @@ impl Peer {
     /// Makes one attempt, which ends once nothing of the request or the reply has moved for `limit`.
     /// While the node is down this fails at once, so a loop around it must pause.
     pub async fn call<C: Call>(&self, request: &C, limit: Duration) -> Result<C::Reply, CallError> {
-        self.call_as_part(request, limit, &Progress::default()).await
+        self.call_encoded::<C>(codec::encode(request)?, Wait::new(limit, &Progress::default()))
+            .await
     }
 
-    /// As [`Peer::call`], but it lasts for as long as any part of `transfer` moves.
+    /// As [`Peer::call`], but it lasts for as long as any part of `transfer` moves. A connection
+    /// sends such parts one after the other. `arrived` is called, perhaps more than once, when the node has
+    /// all of a large request. An earlier release says so only with its reply.
     pub async fn call_as_part<C: Call>(
         &self,
         request: &C,
         limit: Duration,
         transfer: &Progress,
+        arrived: impl FnMut(),
     ) -> Result<C::Reply, CallError> {
-        self.call_encoded::<C>(codec::encode(request)?, Wait::new(limit, transfer)).await
+        let wait = Wait { takes_turns: true, ..Wait::new(limit, transfer) };
+        self.call_noting_arrival::<C>(codec::encode(request)?, wait, arrived).await
     }
 
     /// Opens a streamed reply within `limit`. The items themselves have no time limit.
@@ -325,11 +330,26 @@ impl Peer {
     pub(crate) async fn call_encoded<C: Call>(
         &self,
         request: Bytes,
+        wait: Wait,
+    ) -> Result<C::Reply, CallError> {
+        self.call_noting_arrival::<C>(request, wait, || {}).await
+    }
+
+    async fn call_noting_arrival<C: Call>(
+        &self,
+        request: Bytes,
         mut wait: Wait,
+        mut arrived: impl FnMut(),
     ) -> Result<C::Reply, CallError> {
         let (attempt, mut abandonment) = self.begin(C::PATH, Some(request), &mut wait).await?;
         let (exchange, sent) = (attempt.call.exchange.clone(), Instant::now());
-        let mut replies = attempt.replies(wait.progress.clone());
+        let mut replies = attempt.replies(|bytes| {
+            wait.progress.note(bytes);
+            // Only the last receipt and the reply have any.
+            if bytes > 0 {
+                arrived();
+            }
+        });
         let reply = tokio::select! {
             biased;
             reply = wait.on(replies.next()) => reply,
@@ -402,8 +422,12 @@ impl Peer {
         let call =
             wait.on(client.open(&head, &mut unsent)).await.ok_or_else(|| self.silent())??;
         let sender = unsent.and(request.clone()).map(|request| {
-            let exchange = call.exchange.clone();
-            let send = async move { exchange.send(Kind::Message, &request).await };
+            let (exchange, takes_turns) = (call.exchange.clone(), wait.takes_turns);
+            let send = async move {
+                let _turn =
+                    if takes_turns { Some(exchange.connection.turn.lock().await) } else { None };
+                exchange.send(Kind::Message, &request).await
+            };
             AbortOnDropHandle::new(tokio::spawn(send))
         });
         Ok((Attempt { call, sender }, abandonment))
@@ -416,7 +440,8 @@ impl Peer {
         wait: &Wait,
     ) -> Result<Replies<C::Reply>, CallError> {
         let (exchange, sent) = (attempt.call.exchange.clone(), Instant::now());
-        let mut replies = attempt.replies(wait.progress.clone());
+        let progress = wait.progress.clone();
+        let mut replies = attempt.replies(move |bytes| progress.note(bytes));
         let refusal = async {
             match exchange.is_accepted().await {
                 true => None,

@@ -52,12 +52,22 @@ pub(crate) struct Wait {
     pub credit_from: Option<Instant>,
     /// If set, the callee is asked this often whether it still has the call.
     pub check_after: Option<Duration>,
+    /// Whether the request waits for the others on its connection that do so. It would otherwise share
+    /// the connection with them, and all would arrive as late as the last.
+    pub takes_turns: bool,
 }
 
 impl Wait {
     pub fn new(limit: Duration, progress: &Progress) -> Self {
         let (until, progress) = (Instant::now() + limit, progress.clone());
-        Self { until, silence: limit, progress, credit_from: None, check_after: None }
+        Self {
+            until,
+            silence: limit,
+            progress,
+            credit_from: None,
+            check_after: None,
+            takes_turns: false,
+        }
     }
 
     fn end(&self) -> Instant {

@@ -19,6 +19,8 @@ use crate::{
     net::Link,
 };
 
+/// What one more receipt holds, once a call has its whole request.
+pub(crate) const WHOLE: &[u8] = &[1];
 /// The least time between two receipts.
 const GAP: Duration = Duration::from_millis(25);
 /// A request that is still arriving after this long counts as slow.

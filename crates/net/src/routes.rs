@@ -11,7 +11,7 @@ use crate::{
     CallError, Caller, Encoded, Replies,
     connection::{Exchange, Kind},
     net::Link,
-    receipts::Arrival,
+    receipts::{Arrival, WHOLE},
     stripes::Invited,
 };
 
@@ -109,7 +109,11 @@ impl Routes {
         F: Future<Output = Result<C::Reply, CallError>> + Send + 'static,
     {
         self.add::<C, _, _>(handler, |handler, caller, mut call| async move {
-            let reply = handler(caller, call.request().await?).await?;
+            let (is_large, request) = (call.arrival.is_some(), call.request().await?);
+            if is_large {
+                call.exchange.send(Kind::Receipt, WHOLE).await?;
+            }
+            let reply = handler(caller, request).await?;
             if call.link.injector.as_ref().is_some_and(|injector| injector.drops_reply(C::PATH)) {
                 return Ok(());
             }

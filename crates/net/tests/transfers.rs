@@ -35,6 +35,10 @@ const SECOND: usize = 1_000_000;
 struct Swap(Bytes, usize);
 call!(Swap => Bytes, "/test/Swap", &[Role::Rpc]);
 
+#[derive(Clone, Serialize, Deserialize)]
+struct Unserved;
+call!(Unserved => (), "/test/Unserved", &[Role::Rpc]);
+
 fn zeros(count: usize) -> Bytes {
     vec![0; count].into()
 }
@@ -96,6 +100,28 @@ async fn a_request_that_outlasts_its_limit_and_the_pings_reaches_the_leader() {
     rig.call_group(Swap::default()).await.unwrap();
     let _cap = rig.cap();
     assert_eq!(rig.call_group(Swap(zeros(6 * SECOND), 7)).await, Ok(7));
+}
+
+#[tokio::test]
+async fn the_parts_of_a_transfer_arrive_one_after_the_other_and_say_so_before_any_reply() {
+    let rig = Rig::start().await;
+    rig.logs[0].0.net.handle(|_, _: Swap| std::future::pending());
+    let (peer, transfer) = (rig.caller.0.net.peer("log-0").for_bulk(), Default::default());
+    // They begin in order once the connection is open.
+    let refusal = async || peer.call(&Unserved, LONG).await.unwrap_err().to_string();
+    while !refusal().await.contains("not served") {}
+    let (_cap, (tell, mut arrivals)) = (rig.cap(), tokio::sync::mpsc::unbounded_channel());
+    // If they shared the connection, the smaller would arrive first.
+    let send = async |bytes| {
+        let arrived = || tell.send(bytes).unwrap();
+        peer.call_as_part(&Swap(zeros(bytes), 0), LONG, &transfer, arrived).await
+    };
+    let sent = futures::future::join(send(2 * SECOND), send(SECOND / 4));
+    let arrived = async { [arrivals.recv().await, arrivals.recv().await].map(Option::unwrap) };
+    tokio::select! {
+        sizes = arrived => assert_eq!(sizes, [2 * SECOND, SECOND / 4]),
+        replies = sent => panic!("{replies:?}"),
+    }
 }
 
 #[tokio::test]

@@ -286,7 +286,7 @@ mod tests {
         // This takes the link twice the limit.
         let load = Load(vec![0; 2 * 500_000 * CALL_LIMIT.as_secs() as usize].into());
         let bulk = peer.for_bulk();
-        let (opened, sent) = tokio::join!(open(), bulk.call_as_part(&load, LONG, &parcels));
+        let (opened, sent) = tokio::join!(open(), bulk.call_as_part(&load, LONG, &parcels, || {}));
         sent.unwrap();
         opened.expect("the opening was given up while a parcel moved");
 

@@ -2,6 +2,7 @@
 
 pub mod calls;
 pub mod client;
+mod lanes;
 mod notices;
 pub mod parcels;
 pub mod server;

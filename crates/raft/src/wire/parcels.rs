@@ -1,18 +1,11 @@
 //! Carries large appends beside their stream.
 //!
 //! One connection cannot carry the log's full rate between machines, and Raft's thread has no time to
-//! encode and encrypt it for every follower. So a large append travels as a *parcel*, on the least
-//! busy of several connections, which the node's pool serves. The stream carries a ticket in its
+//! encode and encrypt it for every follower. So a large append travels as a *parcel*, on [one](super::lanes)
+//! of several connections, which the node's pool serves. The stream carries a ticket in its
 //! place, and so keeps the order.
 
-use std::{
-    collections::HashMap,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use kestrel_net::{Net, Peer, Progress};
 use kestrel_protocol::Role;
@@ -21,10 +14,14 @@ use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
     sync::{Notify, Semaphore, oneshot},
+    time::Instant,
 };
 use tokio_util::sync::CancellationToken;
 
-use super::calls::{Append, Parcel};
+use super::{
+    calls::{Append, Parcel},
+    lanes::{CONNECTIONS, Lanes},
+};
 use crate::{
     store::log::Log,
     types::{Types, command_bytes},
@@ -32,7 +29,6 @@ use crate::{
 
 /// Routine entries reach this size at about 14 MB/s. Below that, one connection is enough and cheaper.
 const LEAST_PARCEL_BYTES: usize = 128 << 10;
-const CONNECTIONS: usize = 4;
 /// For each follower. It covers 300 ms at 100 MB/s.
 const BYTES_IN_FLIGHT: usize = 32 << 20;
 /// How long all the parcels for one member may stand still, neither arriving nor being taken.
@@ -48,9 +44,10 @@ pub struct Carriers {
     by_member: Arc<Mutex<HashMap<String, Arc<Carrier>>>>,
 }
 
-/// The connections to one member, each with its bytes in flight.
+/// The connections to one member.
 pub struct Carrier {
-    connections: [(Peer, AtomicUsize); CONNECTIONS],
+    connections: [Peer; CONNECTIONS],
+    lanes: Mutex<Lanes>,
     /// Of all its parcels, since each waits for its share of the link and then for its turn.
     pub progress: Progress,
     room: Arc<Semaphore>,
@@ -65,7 +62,8 @@ impl Carriers {
 
     pub fn to(&self, member: &str) -> Arc<Carrier> {
         let new = || Carrier {
-            connections: std::array::from_fn(|_| (self.net.peer(member).for_bulk(), 0.into())),
+            connections: std::array::from_fn(|_| self.net.peer(member).for_bulk()),
+            lanes: Mutex::default(),
             progress: Progress::default(),
             room: Semaphore::new(BYTES_IN_FLIGHT).into(),
             pool: self.pool.clone(),
@@ -75,7 +73,7 @@ impl Carriers {
 
     /// Keeps the connections to the other replicas ready for the day that this one leads.
     pub async fn keep_warm(self, group: Role, log: Log) -> ! {
-        let peers = |name: &str| self.to(name).connections.iter().map(|it| it.0.clone()).collect();
+        let peers = |name: &str| self.to(name).connections.to_vec();
         self.net.clone().keep_warm_to_lead(group, peers, move || log.appended_bytes()).await
     }
 
@@ -88,18 +86,15 @@ impl Carriers {
     pub fn like_an_append(&self, member: &str) -> Peer {
         let carrier = self.by_member.lock().get(member).cloned();
         let busy = carrier.and_then(|carrier| {
-            let (peer, bytes) = &carrier.connections[carrier.least_busy()];
-            (bytes.load(Relaxed) > 0).then(|| peer.clone())
+            let lanes = carrier.lanes.lock();
+            let place = lanes.best(LEAST_PARCEL_BYTES, Instant::now());
+            lanes.is_busy(place).then(|| carrier.connections[place].clone())
         });
         busy.unwrap_or_else(|| self.net.peer(member))
     }
 }
 
 impl Carrier {
-    fn least_busy(&self) -> usize {
-        (0..CONNECTIONS).min_by_key(|place| self.connections[*place].1.load(Relaxed)).unwrap_or(0)
-    }
-
     /// What the stream carries for `request`. A parcel that is lost cancels the `stream`, and the
     /// stream's end calls its parcels back.
     pub async fn send(self: Arc<Self>, request: Request, stream: CancellationToken) -> Append {
@@ -108,15 +103,21 @@ impl Carrier {
             return Append::Here(request);
         }
         let room = self.room.clone().acquire_many_owned(bytes.min(BYTES_IN_FLIGHT) as u32).await;
-        let (ticket, place) = (rand::random(), self.least_busy());
-        self.connections[place].1.fetch_add(bytes, Relaxed);
+        let (ticket, sent) = (rand::random(), self.lanes.lock().send(bytes, Instant::now()));
         self.pool.clone().spawn(async move {
-            let ((peer, in_flight), parcel) = (&self.connections[place], Parcel(ticket, request));
-            let call = peer.call_as_part(&parcel, PARCEL_LIMIT, &self.progress);
+            let (peer, parcel) = (&self.connections[sent.place], Parcel(ticket, request));
+            let mut on_its_way = Some(sent);
+            let mut end = |arrived| {
+                if let Some(sent) = on_its_way.take() {
+                    self.lanes.lock().ended(sent, arrived);
+                }
+            };
+            let arrived = || end(Some(Instant::now()));
+            let call = peer.call_as_part(&parcel, PARCEL_LIMIT, &self.progress, arrived);
             if let Some(Err(_)) = stream.run_until_cancelled(call).await {
                 stream.cancel();
             }
-            in_flight.fetch_sub(bytes, Relaxed);
+            end(None);
             drop(room);
         });
         Append::Ticket(ticket)
