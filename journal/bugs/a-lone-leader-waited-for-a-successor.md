@@ -12,4 +12,4 @@
 
 **Cost.** A leader whose peers are all stalled for over a second now exits without them, and they hold an ordinary election.
 
-**Test.** `a_leader_has_no_more_patience_for_a_successor_once_its_peers_have_stopped`, in the elections' simulation. It checks the rule, and not the drain that uses it.
+**Test.** `a_leader_has_no_more_patience_for_a_successor_once_its_peers_have_stopped`, in the elections' simulation. It checks the rule, and not the drain that uses it. On real processes, both leaders then ended 1.0 s after their signal.
