@@ -39,6 +39,7 @@ Each second, a replica or a caller counts its load: what its log has taken, or w
 
 - A step is a burst of twice the last, from 32 KiB up to 0.4 s of the load or 2 MiB. So the window is as wide as this load needs, and an idle chain opens and sends nothing.
 - A burst that takes over three round trips has met a queue. The next is half as large, after a pause that doubles up to five minutes. So a narrow link is held up for a few round trips at most, and ever more seldom.
+- A burst is sent only while an empty call meets no queue. If it leaves one, all the connections to that replica pause. The first version [lacked this](bugs/padding-filled-a-narrow-link.md).
 - A connection that carries an eighth of the load is left alone.
 - With no step due, an empty call still goes through. A connection that died in a partition is so replaced before it is needed, and its successor climbs again.
 - The padding is in `Pong` frames, whose bytes every release since frames has ignored. The call behind it is one that nobody serves. So the other end needs no change.

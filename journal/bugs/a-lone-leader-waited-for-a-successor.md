@@ -12,4 +12,4 @@
 
 **Cost.** A leader whose peers are all stalled for over a second now exits without them, and they hold an ordinary election.
 
-**Test.** `a_leader_has_no_more_patience_for_a_successor_once_its_peers_have_stopped`, in the elections' simulation. It checks the rule, and not the drain that uses it. On real processes, both leaders then ended 1.0 s after their signal.
+**Tests.** `a_leader_whose_peers_have_stopped_does_not_wait_for_a_successor`, which was an expected failure before, and one of the rule in the elections' simulation. In the first case, both leaders now ended 1.0 s after their signal.

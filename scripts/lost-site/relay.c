@@ -1,5 +1,5 @@
 // Delays IP packets between three sites, for kernels that have no netem. Site N has the address
-// 10.77.N.1 and the device siteN. SIGUSR1 cuts site 1 off. The argument is each link's Mbit/s.
+// 10.201.N.1 and the device siteN. SIGUSR1 cuts site 1 off. The argument is each link's Mbit/s.
 //
 // Packets pass in the kernel's batches of up to 64 KiB, but TCP still counts segments of 1,448 bytes.
 #define _GNU_SOURCE

@@ -21,7 +21,7 @@ use kestrel_protocol::{Role, call};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use self::steps::Steps;
+use self::steps::{Room, Steps};
 use crate::{CallError, FAR, Net, Peer, connection::Connection, routes::NOT_SERVED};
 
 /// A round takes one step on each connection, and lasts at least this long.
@@ -80,14 +80,13 @@ impl Net {
 /// The connections to one replica, of which the first is for small calls.
 struct Replica {
     lanes: Vec<Lane>,
-    /// The least so far, since a full link must not pass for a long one.
-    round_trip: Duration,
+    room: Room,
 }
 
 impl Replica {
     fn new(peer: Peer, further: Vec<Peer>) -> Self {
         let peers = [peer.clone(), peer.for_large()].into_iter().chain(further);
-        Self { lanes: peers.map(Lane::new).collect(), round_trip: Duration::MAX }
+        Self { lanes: peers.map(Lane::new).collect(), room: Room::default() }
     }
 
     /// What calls have sent to it since the last count.
@@ -101,22 +100,28 @@ impl Replica {
         if first.peer.is_out_of_reach() {
             return 0;
         }
-        let Some(took) = first.time(0).await else { return 0 };
-        self.round_trip = self.round_trip.min(took);
-        if self.round_trip < FAR {
+        if self.room.is_paused(Instant::now())
+            || !self.room.is_clear(first.time(0).await)
+            || self.room.round_trip() < FAR
+        {
             return 0;
         }
         static WARNING: Once = Once::new();
         WARNING.call_once(warn_if_windows_close);
-        let mut padding = 0;
+        let (mut padding, first) = (0, Lane::new(first.peer.clone()));
         for lane in self.lanes.iter_mut().filter(|lane| lane.lately_bytes < busy_bytes) {
             // With no step due, the echo still opens the connection, or shows that it has died.
             let bytes = lane.peer.connected().and_then(|_| lane.steps.due(load, Instant::now()));
             let took = lane.time(bytes.unwrap_or(0)).await;
             lane.count_sent();
             if let Some(bytes) = bytes {
-                lane.steps.taken(bytes, took, self.round_trip, Instant::now());
                 padding += bytes;
+                let is_clear = self.room.is_clear(first.time(0).await);
+                let (took, now) = (took.filter(|_| is_clear), Instant::now());
+                if !lane.steps.taken(bytes, took, self.room.round_trip(), now) {
+                    self.room.pause(now);
+                    break;
+                }
             }
             if took.is_none() {
                 break;

@@ -78,7 +78,7 @@ fn lay_out(dir: &Path) -> Done {
     let mut cluster = TestCluster::new(dir, &empty_genesis().0, &NODES.map(|it| (it.0, it.1)));
     for (place, (name, _, site)) in NODES.into_iter().enumerate() {
         let mut config = cluster.config(name, Secrets::default());
-        config.listen.set_ip([10, 77, site, 1].into());
+        config.listen.set_ip([10, 201, site, 1].into());
         std::fs::write(dir.join(format!("{name}.toml")), toml::to_string(&config)?)?;
         let node = &mut cluster.topology.nodes[place];
         (node.site, node.address) =

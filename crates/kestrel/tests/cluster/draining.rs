@@ -189,6 +189,18 @@ async fn a_leader_of_harrowgate_is_replaced_while_it_still_serves() {
 }
 
 #[tokio::test]
+async fn a_leader_whose_peers_have_stopped_does_not_wait_for_a_successor() {
+    let net = Devnet::start(&["--ledgers", "3", "--logs", "1", "--rpcs", "1"]).await;
+    let leader = net.leader(Role::Ledger).await;
+    let others = ["ledger-1", "ledger-2", "ledger-3"].into_iter().filter(|name| *name != leader);
+    others.for_each(|name| net.signal(name, Signal::SIGTERM));
+    // A wait that followed their silence would by then have grown to 41 s.
+    tokio::time::sleep(Duration::from_secs(7)).await;
+    net.signal(&leader, Signal::SIGTERM);
+    tokio::time::timeout(Duration::from_secs(30), net.until_exit(&leader)).await.unwrap();
+}
+
+#[tokio::test]
 async fn the_only_prover_finishes_its_proof_and_a_verifier_waits_for_its_standby() {
     let sizes = ["--ledgers", "1", "--logs", "1", "--provers", "1", "--confirmers", "1"];
     let net = Devnet::start(&[&sizes[..], &["--proof-latency", "6s"]].concat()).await;

@@ -21,6 +21,44 @@ const LEAST_PAUSE: Duration = Duration::from_secs(2);
 /// A lost packet narrows a window, so the last burst is repeated this often.
 const LONGEST_PAUSE: Duration = Duration::from_secs(300);
 
+/// An empty call has met a queue if it takes this share of a round trip longer, or the margin if that is more.
+const QUEUE_SHARE: u32 = 4;
+const QUEUE_MARGIN: Duration = Duration::from_millis(10);
+
+/// Whether the link to one replica has room for padding. Many nodes pad that link at once, each on several
+/// connections. So each sends a burst only while there is no queue, and all its connections rest if it leaves one.
+#[derive(Default)]
+pub struct Room {
+    /// The least so far, since a full link must not pass for a long one.
+    round_trip: Option<Duration>,
+    /// When the last pause ends, and its length.
+    pause: Option<(Instant, Duration)>,
+}
+
+impl Room {
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip.unwrap_or_default()
+    }
+
+    /// Judges what an empty call `took`. The first has nothing to be judged by.
+    pub fn is_clear(&mut self, took: Option<Duration>) -> bool {
+        let Some(took) = took else { return false };
+        let least = self.round_trip.replace(self.round_trip.map_or(took, |it| it.min(took)));
+        least.is_some_and(|least| took <= least + QUEUE_MARGIN.max(least / QUEUE_SHARE))
+    }
+
+    pub fn is_paused(&self, now: Instant) -> bool {
+        self.pause.is_some_and(|(until, _)| now < until)
+    }
+
+    /// Each pause is twice the last, unless that ended long ago.
+    pub fn pause(&mut self, now: Instant) {
+        let last = self.pause.filter(|(until, _)| now < *until + LONGEST_PAUSE);
+        let length = last.map_or(LEAST_PAUSE, |(_, length)| LONGEST_PAUSE.min(2 * length));
+        self.pause = Some((now + length, length));
+    }
+}
+
 #[derive(Default)]
 pub struct Steps {
     /// The last burst that was quick and when, or half of a later one that was not.
@@ -47,15 +85,16 @@ impl Steps {
         }
     }
 
-    /// Notes what a burst `took`, if it arrived at all.
+    /// Notes what a burst `took`, if it arrived and left no queue. Says whether it was quick.
     pub fn taken(
         &mut self,
         bytes: u64,
         took: Option<Duration>,
         round_trip: Duration,
         now: Instant,
-    ) {
-        if took.is_some_and(|took| took <= SLOW_ROUND_TRIPS * round_trip + SLOW_MARGIN) {
+    ) -> bool {
+        let is_quick = took.is_some_and(|took| took <= SLOW_ROUND_TRIPS * round_trip + SLOW_MARGIN);
+        if is_quick {
             self.carried = Some((bytes, now));
             self.slow.take_if(|(slow_bytes, ..)| *slow_bytes <= bytes);
         } else {
@@ -63,6 +102,7 @@ impl Steps {
             // The next burst is half of this one.
             (self.carried, self.slow) = (Some((bytes / 4, now)), Some((bytes, now, pause)));
         }
+        is_quick
     }
 }
 
@@ -97,6 +137,16 @@ mod tests {
         assert_eq!((&heavy[..7], heavy[7]), (&climb[..], (306, 2_048)));
         assert_eq!(bursts(300_000, 100_000_000)[..3], [(0, 32), (1, 64), (301, 64)]);
         assert!(!Steps::is_worth_it(50_000));
+    }
+
+    #[test]
+    fn a_link_with_a_queue_has_no_room_and_is_tried_ever_more_seldom() {
+        let (mut room, start) = (Room::default(), Instant::now());
+        let times = [300, 80, 100, 101, 160].map(|ms| Some(Duration::from_millis(ms)));
+        assert_eq!(times.map(|took| room.is_clear(took)), [false, true, true, false, false]);
+        let tries = (0..HOUR_S).map(|second| start + Duration::from_secs(second));
+        let tries = tries.filter(|now| (!room.is_paused(*now)).then(|| room.pause(*now)).is_some());
+        assert_eq!(tries.count(), 19);
     }
 
     #[test]
