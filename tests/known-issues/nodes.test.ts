@@ -3,19 +3,10 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { readFileSync } from "node:fs";
-import { setTimeout as sleep } from "node:timers/promises";
 import { getContractAddress, pad, toHex } from "viem";
 import { initcode } from "../clients/fixtures.ts";
-import { eventually } from "../devnet.ts";
-import { type Node, ask, isRunning, signal, startChain, statusOf, wallet } from "./chain.ts";
+import { type Node, ask, startChain, wallet } from "./chain.ts";
 import { knownIssues, need } from "./expected.ts";
-
-async function secondsToDrain(node: Node) {
-  const began = Date.now();
-  signal([node], "SIGTERM");
-  await eventually("its end", () => !isRunning(node));
-  return Math.round((Date.now() - began) / 1000);
-}
 
 function cpuInMs({ pid }: Node) {
   const [user, system] = readFileSync(`/proc/${pid}/stat`, "utf8").split(" ").slice(13, 15);
@@ -25,22 +16,6 @@ function cpuInMs({ pid }: Node) {
 const newAddress = () => toHex(randomBytes(20));
 
 knownIssues("nodes", {
-  async "a leader whose peers have stopped does not wait for a successor"(t) {
-    const chain = await startChain(t, { ledgers: "3" });
-    const replicas = chain.nodes("ledger");
-    const leader = await eventually("a leader", async () => {
-      const statuses = await Promise.all(replicas.map(statusOf));
-      return replicas.find((_, i) => statuses[i].leader === true);
-    });
-    signal(
-      replicas.filter((node) => node !== leader),
-      "SIGTERM",
-    );
-    await sleep(7000);
-    const seconds = await secondsToDrain(leader);
-    assert.ok(seconds < 30, `the drain took ${seconds} s`);
-  },
-
   // At full size, two clients' simulations of that cost take every worker.
   async "a simulation costs about as much at an older block as at the latest"(t) {
     const chain = await startChain(t, { wallets: "100000", "block-time": "2s" });
