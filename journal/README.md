@@ -158,6 +158,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | [marks-were-deleted-at-a-logout](marks-were-deleted-at-a-logout.md) | A replica checks its mark four times a second, makes it again if it was deleted, and reports that. |  |
 | [old-disk-rule](old-disk-rule.md) | A restarted replica counts only after it has rejoined, which survives one bad disk. | [bad-disk-rule](bad-disk-rule.md) |
 | [one-round-trip-for-a-read](one-round-trip-for-a-read.md) | A replica at the reader's site asks the leader and the voters at once, and a fill shares one round with its forecast. |  |
+| [one-slow-connection](one-slow-connection.md) | Parcels avoid a connection that is slow, and followers keep the log that a running voter lacks, so a lost site needs no copy of the tables. |  |
 | [recoveries-that-show](recoveries-that-show.md) | Banks see a forced recovery of the ledger as they see a restore. | Their numbers: [recovery-numbers-came-from-the-operators-clock](bugs/recovery-numbers-came-from-the-operators-clock.md) |
 | [replication-layer](replication-layer.md) | Both groups share one replication layer, with their state in checkpointed tables. | Copies: [copying-a-replica](copying-a-replica.md). Elections: [slow-leaders](slow-leaders.md) |
 | [restores-that-show](restores-that-show.md) | A restore raises a generation, never reuses a number, and stays closed for review. |  |
@@ -542,6 +543,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A new standby waited 20 s for a twin that got nowhere](bugs/new-standby-waited.md)
 - [Old news ended a node's isolation](bugs/old-news-ended-a-nodes-isolation.md)
 - [An rpc node that reached only a follower of the log served an undone block](bugs/only-the-logs-leader-knew-the-head.md)
+- [Padding filled a narrow link](bugs/padding-filled-a-narrow-link.md)
 - [Shared connections collapsed a node at its plain URL](bugs/shared-connections-collapsed-the-plain-url.md)
 - [A node that had to start over exited if its program had been installed again](bugs/starting-over-after-a-reinstall.md)
 - [The simulation reordered a stream when it ended a pause](bugs/the-simulation-reordered-a-stream.md)
@@ -875,6 +877,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 ### The operator's tools and the manual
 
 - [A change that was never sent "may or may not have applied"](bugs/a-change-that-was-never-sent.md)
+- [A lone leader waited for a successor](bugs/a-lone-leader-waited-for-a-successor.md)
 - [A long doubt excused any `nonce_gap`](bugs/a-long-doubt-excused-any-nonce-gap.md)
 - [A replacement on the same host could not be finished](bugs/a-replacement-on-the-same-host.md)
 - [A second `confirm-epoch` refused the group that the first had missed](bugs/a-second-confirmation-was-refused.md)

@@ -39,6 +39,8 @@ Replacing the slow connection would make it cold.
 
 The follower now sends one more receipt when it has a whole request, and a connection sends its parcels one after the other. With a follower of an earlier release, a parcel counts until its reply, as before.
 
+On real TCP with the one slow connection, the voter then stayed within 15 entries of its neighbour, and the new leader served 0.74 s after the cut, where it had taken 2.38 s. That is one run of each.
+
 ## The log that a voter lacks
 
 A leader keeps the entries that it is still sending. A follower knew nothing of the others, and kept 64 MiB or a sixteenth of its tables. Probes [now carry each log's end](an-election-after-a-lost-site.md), so every replica keeps what a voter lacks while that voter's log has grown within 5 s.
