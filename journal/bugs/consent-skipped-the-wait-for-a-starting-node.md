@@ -8,6 +8,6 @@ One rpc node was lost for good, so the operator gave `--accept-lost-refusals`. T
 
 The command now waits that long for any silent rpc node, whatever its flags, and also after a forced log. It names the last block that has a record even when it goes on.
 
-**What is left.** The flags still name no block and no gap, so an operator who gives one in the first run consents to what they have not seen. [That is one of the remaining steps](../a-recovery-refuses-what-it-cannot-prove.md#the-steps-that-remain).
+[The flags now name their block and their gaps.](a-consent-covered-what-nobody-had-seen.md)
 
 **Test.** `consent_does_not_cut_short_the_wait_for_an_rpc_node_that_may_be_starting`.

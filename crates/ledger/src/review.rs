@@ -62,7 +62,7 @@ pub fn serve(
 async fn reopen(
     replica: Replica<Ledger>,
     (keys, net): (Arc<ServiceKeys>, Net),
-    EndReview { review: reviewed, is_devnet, newest_keys, lost_fee_account, granted }: EndReview,
+    EndReview { review: reviewed, is_devnet, newest_keys, lost_fee_account, granted, accepted }: EndReview,
     search: Option<Shortfall>,
     searches: Arc<Searches>,
 ) -> Result<(), CallError> {
@@ -111,7 +111,7 @@ async fn reopen(
              has brought the old one back; run `kestrel operator rotate-key fees`"
         )));
     }
-    Ok(replica.submit(searches.ending(reviewed, granted)?.into()).await.map(drop)?)
+    Ok(replica.submit(searches.ending(reviewed, granted, accepted)?.into()).await.map(drop)?)
 }
 
 /// The archive may lack a change of a participant's key, but its verifiers had the new one first.

@@ -26,7 +26,7 @@ use kestrel_node::Node;
 use kestrel_protocol::{
     Fork,
     ledger::Recovery,
-    undone::{Findings, SearchRefusals},
+    undone::{Findings, GapsName, SearchRefusals},
 };
 use kestrel_raft::Replica;
 use kestrel_retention::while_leading;
@@ -86,8 +86,14 @@ pub fn spawn(
 }
 
 impl Searches {
-    /// The command that ends this review. It grants at least the block that the operator was `shown`.
-    pub fn ending(&self, review: Recovery, shown: Option<u64>) -> Result<Command, CallError> {
+    /// The command that ends this review. It grants at least the block that the operator was `shown`,
+    /// and has no gaps but any that the operator has `accepted` by name.
+    pub fn ending(
+        &self,
+        review: Recovery,
+        shown: Option<u64>,
+        accepted: Option<GapsName>,
+    ) -> Result<Command, CallError> {
         let found = self.found.borrow().clone().filter(|((of, _), ..)| *of == review);
         let Some((_, findings, grant)) = found else {
             let problem = "the search of the undone blocks has not ended";
@@ -105,6 +111,8 @@ impl Searches {
              operator activate` first"
         } else if findings.granted < shown {
             "Harrowgate has lost sight of some final blocks meanwhile; run this again"
+        } else if accepted.is_some_and(|it| it != findings.name()) && !findings.gaps.is_empty() {
+            "Harrowgate has found other gaps meanwhile; run this again"
         } else if has_grants {
             return Ok(Command::ReopenWith(grant.into()));
         } else {

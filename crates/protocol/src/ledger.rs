@@ -112,6 +112,10 @@ pub struct EndReview {
     /// From those findings too. Harrowgate stays closed rather than grant less.
     #[serde(default)]
     pub granted: Option<u64>,
+    /// The [name](crate::undone::Findings::name) of those findings, if the operator's consent was to them
+    /// alone. Harrowgate stays closed if a later search has found other gaps.
+    #[serde(default)]
+    pub accepted: Option<crate::undone::GapsName>,
 }
 call!(EndReview => (), "/ledger/EndReview", &[Role::Operator]);
 

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
-use alloy_primitives::{Address, Bytes};
+use alloy_primitives::{Address, Bytes, FixedBytes, keccak256};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -127,6 +127,24 @@ pub struct Findings {
     /// On a chain with deadlines, the last block whose transactions run again. It is the head if none does.
     #[serde(default)]
     pub granted: Option<u64>,
+}
+
+impl Findings {
+    /// What an operator's consent to these gaps names. It covers no other gap, and no earlier end.
+    pub fn name(&self) -> GapsName {
+        name_of_gaps(self.last.0, &self.gaps)
+    }
+}
+
+pub type GapsName = FixedBytes<4>;
+
+/// `scope` tells equal gaps of two records apart.
+pub fn name_of_gaps(scope: u64, gaps: &[Gap]) -> GapsName {
+    // A store's error may be worded anew at each try.
+    let text =
+        |gap: &Gap| if let Gap::Archive(_) = gap { "archive".into() } else { gap.to_string() };
+    let texts = Vec::from_iter(gaps.iter().map(text));
+    GapsName::from_slice(&keccak256(format!("{scope} {texts:?}"))[..GapsName::len_bytes()])
 }
 
 /// A history of the log that may lack transactions which were called expired, and Harrowgate's own.

@@ -575,6 +575,7 @@ async fn a_chain_restored_at_version_5_reopens_with_no_old_right_once_version_6_
         newest_keys: Vec::new(),
         lost_fee_account: None,
         granted: None,
+        accepted: None,
     };
     let refusal = ledger.call(&end, 10 * limit).await.unwrap_err();
     assert!(refusal.to_string().contains("no new one: 42"), "{refusal}");

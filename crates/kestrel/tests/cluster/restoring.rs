@@ -234,3 +234,39 @@ async fn the_update_about_a_restore_has_the_restores_time_and_not_the_backups() 
     assert_eq!(acts["acts"][0]["act"], "restore");
     assert_eq!(restored["time"], acts["acts"][0]["time"]);
 }
+
+#[tokio::test]
+async fn a_named_consent_covers_no_other_gap_and_no_earlier_end() {
+    const ACCEPT: &str = "--accept-lost-refusals";
+    let mut net = Devnet::start(&[]).await;
+    pay(&net.client, DEV_KEYS[0], Address::repeat_byte(1)).await;
+    net.run(&["backup", "monday"]).await.succeeded();
+    restore(&mut net).await;
+    until_review_has_begun(&net.client.cluster).await;
+    let name_of_gaps = async |net: &Devnet, gap: &str| {
+        let name = async || {
+            let said = net.run(&["operator", "reopen"]).await.stderr;
+            let name = said.rsplit_once(ACCEPT).filter(|_| said.contains(gap))?.1;
+            Some(name.split_whitespace().next()?.to_owned())
+        };
+        eventually(gap, name).await
+    };
+    // The rpc nodes have then shown all that they know, so only their silence changes the gaps.
+    let is_read = |it: &Findings| it.gaps.iter().all(|it| !matches!(it, Gap::Silent { .. }));
+    let read = async || search(&net.client.cluster).await.filter(is_read);
+    let later = (eventually("a search of every node", read).await.last.0 + 100).to_string();
+    net.run(&["operator", "reopen", "--confirm-end", &later])
+        .await
+        .failed_naming(&["stays closed"]);
+
+    net.kill("rpc-2").await;
+    let one = name_of_gaps(&net, "no answer from rpc-2,").await;
+    net.kill("rpc-1").await;
+    let both = "no answer from rpc-1, rpc-2,";
+    net.run(&["operator", "reopen", ACCEPT, &one]).await.failed_naming(&["stays closed"]);
+    let reopens = async || {
+        let name = name_of_gaps(&net, both).await;
+        (net.run(&["operator", "reopen", ACCEPT, &name]).await.code == Some(0)).then_some(())
+    };
+    eventually("the review end", reopens).await;
+}

@@ -25,6 +25,7 @@ pub async fn reopen(group: &Group, review: Recovery) {
                 newest_keys,
                 lost_fee_account: None,
                 granted: None,
+                accepted: None,
             },
             TIMEOUT,
         )
@@ -43,6 +44,7 @@ async fn reopen_without_archive(group: &Group, review: Recovery) {
                 newest_keys: Vec::new(),
                 lost_fee_account: None,
                 granted: None,
+                accepted: None,
             },
             TIMEOUT,
         )

@@ -8,7 +8,10 @@ use kestrel_node::Node;
 use kestrel_protocol::{
     Fork, Role,
     ledger::{GetHead, GetReview, Recovery},
-    undone::{AcceptExpiryGaps, ExpirySearch, Findings, Gap, GetExpirySearch, SearchRefusals},
+    undone::{
+        AcceptExpiryGaps, ExpirySearch, Findings, Gap, GapsName, GetExpirySearch, SearchRefusals,
+        name_of_gaps,
+    },
 };
 use tokio::time::sleep;
 
@@ -22,22 +25,32 @@ const DANGER: &str = "A transaction that was finally refused could run, although
     have paid by another";
 
 /// What the operator accepts about the refusals of the undone blocks.
-#[derive(Clone, Copy, Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Args)]
 pub struct Consent {
-    /// Say that the lost history had no final block after the last one that has a record. Run the
-    /// command without this to see which block that is
-    #[arg(long)]
-    confirm_end: bool,
-    /// Go on although a transaction that an undone block had refused for good, or that had expired before
-    /// the log lost it, may then run
-    #[arg(long)]
-    accept_lost_refusals: bool,
+    /// Say that the lost history had no final block after this one. The record must reach it. With no
+    /// block, it stands for the last that has a record, whichever that is
+    #[arg(long, value_name = "BLOCK")]
+    confirm_end: Option<Option<u64>>,
+    /// Go on with the gaps that this command has shown under this name, although a transaction that had
+    /// been refused for good or had expired may then run. With no name, it accepts any gap
+    #[arg(long, value_name = "GAPS", num_args = 0.., value_delimiter = ',')]
+    accept_lost_refusals: Option<Vec<GapsName>>,
 }
 
 impl Consent {
-    fn accepts_gaps(self, history: Recovery) -> bool {
+    pub fn accepts_any_gap(&self, history: Recovery) -> bool {
         // No wallet relies on a drill.
-        self.accept_lost_refusals || history.generation == Node::DRILL_GENERATION
+        self.accept_lost_refusals.as_ref().is_some_and(Vec::is_empty)
+            || history.generation == Node::DRILL_GENERATION
+    }
+
+    fn accepts(&self, history: Recovery, gaps: GapsName) -> bool {
+        self.accepts_any_gap(history)
+            || self.accept_lost_refusals.iter().flatten().any(|it| *it == gaps)
+    }
+
+    fn confirms(&self, last_recorded: u64) -> bool {
+        self.confirm_end.is_some_and(|block| block.is_none_or(|it| it <= last_recorded))
     }
 }
 
@@ -56,7 +69,7 @@ pub enum Expiries {
 
 /// Waits while Harrowgate lists what had expired before a recovery of the log. It fails if that list may
 /// be incomplete, unless the operator accepts that.
-pub async fn check_expiries(net: &Net, consent: Consent) -> anyhow::Result<Expiries> {
+pub async fn check_expiries(net: &Net, consent: &Consent) -> anyhow::Result<Expiries> {
     let ledger = net.group(Role::Ledger);
     if !Fork::Deadlines.is_active_in(ledger.call(&GetHead, CALL_LIMIT).await?.active_version) {
         return Ok(Expiries::NeverAwaited);
@@ -75,13 +88,14 @@ pub async fn check_expiries(net: &Net, consent: Consent) -> anyhow::Result<Expir
             }
             ExpirySearch::Stopped { gaps, .. } if awaits_a_node(&gaps, started) => {}
             ExpirySearch::Stopped { log, gaps } => {
+                let name = name_of_gaps(log.forced_s, &gaps);
                 let gaps = Vec::from_iter(gaps.iter().map(Gap::to_string)).join("\n- ");
                 let problem = format!(
                     "the log may have lost transactions that had expired, and their record may be \
                      incomplete:\n- {gaps}\nOne could run if it is sent again, although its wallet \
                      may have paid by another"
                 );
-                if consent.accepts_gaps(log.after) {
+                if consent.accepts(log.after, name) {
                     ledger.call(&AcceptExpiryGaps(log), CALL_LIMIT).await?;
                     eprintln!("warning: {problem}.");
                 } else if started.elapsed() >= STARTING_WAIT {
@@ -89,7 +103,7 @@ pub async fn check_expiries(net: &Net, consent: Consent) -> anyhow::Result<Expir
                         "{problem}, so Harrowgate stays closed to blocks. Bring back the archive, \
                          start each rpc node whose disk survives on that disk, and run this again. If \
                          that cannot help, tell wallets to replace each expired payment at its nonce, \
-                         and give --accept-lost-refusals"
+                         and give --accept-lost-refusals {name}"
                     );
                 }
             }
@@ -105,18 +119,21 @@ pub async fn check_expiries(net: &Net, consent: Consent) -> anyhow::Result<Expir
 
 /// Has Harrowgate list what the undone blocks refused. It fails if that list may be incomplete in a way
 /// that the operator has not accepted. It returns the last search's findings.
-pub async fn check(net: &Net, review: Recovery, consent: Consent) -> anyhow::Result<Findings> {
-    let may_go_on = consent.accepts_gaps(review);
+pub async fn check(net: &Net, review: Recovery, consent: &Consent) -> anyhow::Result<Findings> {
+    let mut may_go_on;
     let (started, mut findings) = (Instant::now(), Findings::default());
     let problems = loop {
         findings = match search(net, review, started).await {
             Ok(Some(findings)) => findings,
             Ok(None) => return Ok(findings),
             Err(error) => {
+                findings = Findings::default();
+                may_go_on = consent.accepts(review, findings.name());
                 break vec![format!("Harrowgate's leader cannot search for them ({error})")];
             }
         };
         let Findings { listed, ref gaps, last, granted, .. } = findings;
+        may_go_on = consent.accepts(review, findings.name());
         if gaps.is_empty()
             || (may_go_on && !awaits_a_node(gaps, started))
             || started.elapsed() >= STARTING_WAIT
@@ -130,8 +147,8 @@ pub async fn check(net: &Net, review: Recovery, consent: Consent) -> anyhow::Res
                      and a proof of its commit, so every later payment expires, even one that was final."
                 );
             }
-            if gaps.is_empty() && !may_go_on && !consent.confirm_end {
-                anyhow::bail!(unproven_end(last));
+            if gaps.is_empty() && !may_go_on && !consent.confirms(last.0) {
+                anyhow::bail!(unproven_end(last, findings.name()));
             }
             println!("The last block that has a record is {}.", last.0);
             break gaps.iter().map(Gap::to_string).collect();
@@ -146,7 +163,8 @@ pub async fn check(net: &Net, review: Recovery, consent: Consent) -> anyhow::Res
         may_go_on,
         "{problems}, so Harrowgate stays closed. Bring back the archive, start each follower whose \
          disk survives, upgrade any node of release 0.5.0, and run this again. If that cannot help, \
-         have the banks revoke and reduce again, and give --accept-lost-refusals"
+         have the banks revoke and reduce again, and give --accept-lost-refusals {}",
+        findings.name()
     );
     eprintln!("warning: {problems}.");
     Ok(findings)
@@ -154,14 +172,14 @@ pub async fn check(net: &Net, review: Recovery, consent: Consent) -> anyhow::Res
 
 /// Any nodes that survive may have been cut off, and left out, while the others went on. So no node can
 /// know where the lost history ended.
-fn unproven_end((number, timestamp_s): (u64, u64)) -> String {
+fn unproven_end((number, timestamp_s): (u64, u64), name: GapsName) -> String {
     let time = super::output::time(timestamp_s.saturating_mul(1000));
     format!(
         "the record of what blocks refused has no gap up to block {number}, of {time}, but no node can \
          prove that the lost history ended there, so Harrowgate stays closed. If your own records and \
-         the banks' show no later final block, give --confirm-end. Otherwise start any rpc node that has \
+         the banks' show no later final block, give --confirm-end {number}. Otherwise start any rpc node that has \
          one. {DANGER}. If no node has them, have the banks revoke and reduce again, and give \
-         --accept-lost-refusals"
+         --accept-lost-refusals {name}"
     )
 }
 

@@ -33,7 +33,7 @@ pub async fn reopen(
     let ledger = net.group(Role::Ledger);
     let started = Instant::now();
     let Some((recovery, age_ms)) = ledger.call(&GetReview, CALL_LIMIT).await? else {
-        match refusals::check_expiries(&net, consent).await? {
+        match refusals::check_expiries(&net, &consent).await? {
             Expiries::NeverAwaited => println!("Harrowgate is open already."),
             Expiries::Listed => println!("Harrowgate is open, and blocks go on."),
             Expiries::AwaitTheLog => anyhow::bail!("Harrowgate is open, but {AWAITS_LOG}"),
@@ -49,11 +49,12 @@ pub async fn reopen(
         "Harrowgate is at protocol version {version}, since the recovery may have undone an \
          activation; run `kestrel operator activate` first"
     );
-    if refusals::check_expiries(&net, consent).await? == Expiries::AwaitTheLog {
+    if refusals::check_expiries(&net, &consent).await? == Expiries::AwaitTheLog {
         eprintln!("warning: Harrowgate may reopen, but {AWAITS_LOG}.");
     }
-    let Findings { lost_fee_account, granted, .. } =
-        refusals::check(&net, recovery, consent).await?;
+    let findings = refusals::check(&net, recovery, &consent).await?;
+    let accepted = (!consent.accepts_any_gap(recovery)).then(|| findings.name());
+    let Findings { lost_fee_account, granted, .. } = findings;
     if without_archive {
         ledger.call(&SkipLostHistory(recovery), CALL_LIMIT).await?;
     } else {
@@ -62,7 +63,8 @@ pub async fn reopen(
     let is_devnet = crate::devnet::is_devnet(cluster);
     let has_one_officer = kestrel_net::files::read_genesis(&cluster.genesis)?.single_officer;
     let newest_keys = if has_one_officer { Vec::new() } else { newest_keys(&net).await? };
-    let end = EndReview { review: recovery, is_devnet, newest_keys, lost_fee_account, granted };
+    let end =
+        EndReview { review: recovery, is_devnet, newest_keys, lost_fee_account, granted, accepted };
     ledger.call(&end, CALL_LIMIT).await?;
     anyhow::ensure!(ledger.call(&GetReview, CALL_LIMIT).await?.is_none(), unreviewed);
     println!("Harrowgate is open, in generation {}.", recovery.generation);

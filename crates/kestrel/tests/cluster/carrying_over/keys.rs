@@ -137,6 +137,7 @@ async fn reopen_refuses_while_no_verifier_of_a_participant_shows_its_key() {
         newest_keys: Vec::new(),
         lost_fee_account: None,
         granted: None,
+        accepted: None,
     };
     let refusal = ledger.call(&end, limit).await.unwrap_err();
     assert!(refusal.to_string().contains("no verifier"), "{refusal}");
