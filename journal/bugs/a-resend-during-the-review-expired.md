@@ -13,4 +13,7 @@ Sparing what comes during a review would make payments hours after their accepta
 **A second form.** If deadlines were first turned on in the lost period, the heartbeat shows no limit, so the node took the send, and the fence expired it. A model that tested this fix found that, and the fence had made it new.
 With no limit the fence now lies where the review began, which is after the old hosts' lease has ended. Shedding sends on every chain would have worked too, but would cost each of them its sends during a review.
 
-**Tests.** `a_final_payment_that_is_sent_again_during_the_review_is_in_doubt_and_runs_afterwards`, and `a_chain_that_has_lost_its_limit_keeps_what_it_accepted_during_the_review`.
+**A third form.** The manual has the officers redo the lost amendment during the review. The chain then had a limit when it reopened, so the fence moved up and expired the resend after all. A model that tested the second fix found that.
+Keeping the fence in place would not do, since the new limit's own mark passes the resend in any long review. So Harrowgate refuses a first limit with `closed_for_review` until it has reopened.
+
+**Tests.** `a_final_payment_that_is_sent_again_during_the_review_is_in_doubt_and_runs_afterwards`, and the ledger's tests in `granting`.

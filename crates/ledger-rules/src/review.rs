@@ -175,7 +175,16 @@ impl Ledger {
         if self.is_closed() { CommandError::ClosedForReview } else { CommandError::BankInReview }
     }
 
+    /// With no limit the rpc nodes take sends during a review, and a limit would expire those.
+    fn sets_first_limit(&self, action: &Action) -> bool {
+        matches!(action, Action::Amend(new) if new.settle_within_ms > Some(0))
+            && self.deadlines().is_none_or(|it| it.limit.within_ms.is_none())
+    }
+
     pub(super) fn check_review(&self, write: &Write) -> Result<(), CommandError> {
+        if self.is_closed() && self.has(Fork::Grants) && self.sets_first_limit(&write.action) {
+            return Err(CommandError::ClosedForReview);
+        }
         let is_safe = || match write.action {
             Action::RotateOwnToken(_) => self.has_approver(),
             Action::Rejoin => true,

@@ -1,7 +1,7 @@
 //! What the end of a review refuses and spares, on a chain with deadlines.
 
 use alloy_primitives::U256;
-use kestrel_ledger::rules::{Command, Grant};
+use kestrel_ledger::rules::{Action, Command, CommandError, Grant, NewParams};
 use kestrel_protocol::{Amendment, Genesis, Position, TxHash, deadline::Spared};
 
 use crate::{restores::begin, world::World};
@@ -85,4 +85,20 @@ fn a_chain_that_has_lost_its_limit_keeps_what_it_accepted_during_the_review() {
     let lost_ms = recover(&mut world, 1, |_| Grant { had_deadlines: true, ..Grant::default() });
     let now_ms = world.ledger.heartbeat().time_ms;
     assert!(has_expired(&world, 0, lost_ms + 999) && !has_expired(&world, 1, now_ms - 1));
+}
+
+#[test]
+fn a_chain_with_no_limit_gets_one_only_after_its_review() {
+    let limit = NewParams { settle_within_ms: Some(WITHIN_MS / 2), ..NewParams::default() };
+    let amend =
+        |world: &mut World| world.write_as("operator", "same", Action::Amend(limit.clone().into()));
+    for old_ms in [None, Some(WITHIN_MS)] {
+        let mut world = chain(old_ms);
+        begin(&mut world, 1);
+        let refusal = old_ms.is_none().then_some(CommandError::ClosedForReview);
+        assert_eq!(amend(&mut world).err(), refusal);
+        let grant = Grant { after: world.ledger.recovery(), ..Grant::default() };
+        world.execute(Command::ReopenWith(grant.into()));
+        amend(&mut world).unwrap();
+    }
 }
