@@ -19,4 +19,7 @@ A restore needed no change: it lists both stores, takes pieces that overlap, and
 
 **Cost.** A first store that is merely slow doubles the uploads to the second. A restore still needs the first store, for its epochs and manifests, and replays all the entries since the last snapshot that reached it.
 
-**Test.** `a_restore_has_what_came_while_only_the_second_store_was_there`.
+**A bug in the fix.** A model that tested it rebooted every host on a disk from within such an outage. The leader looked for lost entries only in the first store, so the chain went on with no review, and the stores then held two histories under one name.
+Each leader now compares the second store's last piece with its Raft log before it sends anything there, and closes for review if the group has lost that piece's entries.
+
+**Tests.** `a_restore_has_what_came_while_only_the_second_store_was_there` and `the_second_store_alone_shows_a_ledger_that_it_is_on_old_disks`.

@@ -67,7 +67,7 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     let retain = async {
         if let Some((archive, window)) = uploads.filter(|_| !node.is_drill()) {
             let epoch = backup::hold_epoch(&node, &replica);
-            let backing_up = backup::keep_current(&node, &replica, archive.clone());
+            let backing_up = Box::pin(backup::keep_current(&node, &replica, archive.clone()));
             let freezing = crate::cold::lead(&node, &replica, archive.with_own_turns());
             let (node, replica) = (node.clone(), replica.clone());
             join(

@@ -9,6 +9,7 @@ use kestrel_archive::Archive;
 use kestrel_node::Node;
 use kestrel_protocol::{
     Role,
+    ledger::Recovery,
     log::{GetLogReach, LogReach},
 };
 use kestrel_raft::{Replica, admin::Origin, runs::Run};
@@ -57,10 +58,17 @@ pub(crate) async fn keep_current(node: &Node, replica: &Replica<Ledger>, archive
     let epochs = node.open_archive().ok().flatten().map(|it| epochs_archive(&it).first());
     let backing_up =
         BackingUp { archive, epochs, replica, origin, watch, shared, log_reach, rounds };
-    let copy = || keep_copies((both, origin), &backing_up.replica, &backing_up.watch);
+    let fill_second = || async {
+        let Some(second) = both.second() else { return };
+        // This leader's own pieces would hide the last ones that are there.
+        while backing_up.compare_with(second).await.is_err() {
+            sleep(PIECE_INTERVAL).await;
+        }
+        let copy = keep_copies((both, origin), &backing_up.replica, &backing_up.watch);
+        tokio::join!(copy, backing_up.stand_in(second));
+    };
     tokio::select! {
-        never = while_leading(&backing_up.replica, copy) => never,
-        never = while_leading(&backing_up.replica, || backing_up.stand_in(both)) => never,
+        never = while_leading(&backing_up.replica, fill_second) => never,
         never = backing_up.upload() => never,
         never = backing_up.check() => never,
         never = while_leading(&backing_up.replica, || backing_up.keep_manifests()) => never,
@@ -231,9 +239,39 @@ impl BackingUp {
         }
     }
 
+    /// The second store alone may have entries that the group has lost, as [`Stored::find`] checks for the first.
+    async fn compare_with(&self, second: &Archive) -> anyhow::Result<()> {
+        let replica = &self.replica;
+        let (lineage, recovery) = (lineage_of(replica), replica.read(|it, _| it.recovery()));
+        let applied = || replica.applied().borrow().index;
+        let read = async {
+            let Some(piece) = Piece::newest(second, lineage, applied()).await?.pop() else {
+                return Ok(None);
+            };
+            anyhow::Ok(Some((piece.last, piece.fetch_whole(second).await?)))
+        };
+        let read = read.await.context("its second store fails");
+        self.watch.copy_problem("pieces", read.as_ref().err().map(|it| format!("{it:#}")));
+        let Some((last, stored)) = read? else { return Ok(()) };
+        // The group has now applied all that it had committed when that was listed.
+        replica.barrier().await?;
+        let is_ahead = last > applied();
+        let both = stored.zip(replica.entries_after(last - 1, 0).await);
+        anyhow::ensure!(lineage_of(replica) == lineage, "another lineage has begun");
+        if is_ahead || both.is_some_and(|(stored, own)| own.contradict(&stored)) {
+            self.admit_loss(recovery).await?;
+        }
+        Ok(())
+    }
+
+    async fn admit_loss(&self, since: Recovery) -> anyhow::Result<()> {
+        tracing::error!("the archive has entries that the ledger has lost; closing for review");
+        Ok(self.replica.propose(Command::HeadLost(since).into()).await.map(drop)?)
+    }
+
     /// While the first store is behind, the second gets the entries that follow its last piece.
-    async fn stand_in(&self, both: &Archive) {
-        let (Self { replica, .. }, Some(second)) = (self, both.second()) else { return };
+    async fn stand_in(&self, second: &Archive) {
+        let replica = &self.replica;
         let store = || async {
             let (lineage, applied) = (lineage_of(replica), replica.applied().borrow().index);
             let head = Commit::from(&replica.read(|ledger, _| ledger.heartbeat()));
@@ -316,13 +354,7 @@ impl BackingUp {
         if lineage_of(replica) != lineage {
             return Ok(());
         }
-        let Some(found) = found else {
-            tracing::error!("the archive has entries that the ledger has lost; closing for review");
-            return Ok(replica
-                .propose(Command::HeadLost(heartbeat.recovery()).into())
-                .await
-                .map(drop)?);
-        };
+        let Some(found) = found else { return self.admit_loss(heartbeat.recovery()).await };
         let stored = stored.insert(found);
         if std::mem::take(&mut shared.lock().is_broken) {
             stored.snapshot_bytes = None;

@@ -495,6 +495,35 @@ async fn a_recovery_says_so_if_the_archive_reaches_further_than_the_survivor() {
 }
 
 #[tokio::test]
+async fn the_second_store_alone_shows_a_ledger_that_it_is_on_old_disks() {
+    let second = tempfile::tempdir().unwrap();
+    let flag = format!("--second-archive={}", second.path().display());
+    let mut net = start_small(&["--logs", "1", &flag]).await;
+    until_histories_have_snapshots(&net, 1).await;
+    net.stop().await;
+    net.client.cluster.nodes.iter().for_each(keep_disk);
+    let earlier = objects(&net, "");
+    net.resume(&[]).await;
+    pay(&net.client, DEV_KEYS[0], PAYEE).await;
+    until_archived(&net).await;
+    let first = net.home().join(".kestrel/archive");
+    let newest = objects(&net, "/ledger/entries/").remove(0);
+    let copy = second.path().join(newest.strip_prefix(first).unwrap());
+    eventually("a second copy", async || copy.exists().then_some(())).await;
+    net.stop().await;
+
+    // The first store is left as if it had been away since those disks.
+    let later = objects(&net, "/ledger/").into_iter().filter(|it| !earlier.contains(it));
+    later.for_each(|object| fs::remove_file(object).unwrap());
+    move_disks(&net, "old", "");
+    for name in ["log-1", "ledger-1"] {
+        kestrel_raft::admin::erase_mark(&net.node(name).data_dir).unwrap();
+    }
+    net.resume(&[]).await;
+    crate::restoring::until_review_has_begun(&net.client.cluster).await;
+}
+
+#[tokio::test]
 async fn a_ledger_that_comes_back_on_old_disks_does_not_write_over_the_history_that_it_lost() {
     let mut net = start_small(&["--logs", "1"]).await;
     until_histories_have_snapshots(&net, 1).await;
