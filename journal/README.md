@@ -276,6 +276,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | [a-quick-devnet](a-quick-devnet.md) | Run the real roles with 20 ms blocks, and let the log rest while nothing is open. |  |
 | [a-recovery-refuses-what-it-cannot-prove](a-recovery-refuses-what-it-cannot-prove.md) | Ending a review expires every old record, but for an unbroken run of blocks that are proved to have been final. It is built for chains with deadlines, and the remaining steps are listed. |  |
 | [a-report-could-hide-a-refusal](a-report-could-hide-a-refusal.md) | Reports of refusals only add, and only Harrowgate's own record rules a block out. Only the operator can say where a lost history ended, and a review searches the first store when the second is gone. |  |
+| [a-revived-token-can-still-revoke](a-revived-token-can-still-revoke.md) | After a restore, a bank's replaced token can revoke its allocations for good. This stays open, and the entry lists the remedies and what each would break. |  |
 | [a-second-officer](a-second-officer.md) | An approver from genesis agrees to each pay-in and pay-out, and the audit reads all statements up to one moment. | Its lost token, and upgraded chains: [appointing-an-officer](appointing-an-officer.md) |
 | [a-second-store](a-second-store.md) | Decay is bounded by the age of the oldest check, and mended from a second store. |  |
 | [amounts-that-iso-cannot-write](amounts-that-iso-cannot-write.md) | Genesis can refuse fine amounts. Elsewhere camt fails, or on request books the steps between rounded balances. |  |
@@ -371,6 +372,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A backup alone gave back no receipts of its window](bugs/a-backup-without-its-receipts.md)
 - [A backup restored a chain that could never move](bugs/a-backup-without-the-state.md)
 - [`confirm-epoch` on an empty store started a second chain](bugs/a-confirmation-started-a-second-chain.md)
+- [A consent covered what nobody had seen](bugs/a-consent-covered-what-nobody-had-seen.md)
 - [A segment that was cut short at a restore could not be put back](bugs/a-cut-segment-could-not-be-put-back.md)
 - [A drill, or a restore that was given up, took over the archive](bugs/a-drill-took-over-the-archive.md)
 - [A dry run, or a start that failed, converted an earlier release's folder](bugs/a-dry-run-converted-the-folder.md)

@@ -70,16 +70,34 @@ By our reading the first two are older than the fence, and the third came with i
 
 Each can land by itself, in this order. A chain that is restored at version 5 or 6, and has no deadlines, still reopens by that version's rules until the first.
 
-1. **Fence every chain.** Drop the condition in `Ledger::needs_fence`, `Grant::had_deadlines`, and `Survivors::last_mark_ms`, and need version 7 for every reopening. Three things stand in the way.
-   - An rpc node records what a block postponed only if the block has a cut-off (`Refusals::on_sealed`). It must always do so.
-   - Once a chain has a mark, `lost_log.rs` searches for expiries after every forced log. It should do so only while the mark is past the head's end.
-   - The fence is Harrowgate's time, and records are stamped by the log. On a chain with no deadlines nothing keeps the two together, so a log that is behind would have fresh payments refused. Take the time from the log's report instead (`LogRecovery::now_ms`), which comes after every recovery. Sends during a review could then wait, as they do today on such chains.
-
-   Many tests of restores expect the payments in flight to be made, and will have to expect `expired`.
+1. **Fence every chain.** This was built and then held back: see below.
 2. **The wait.** It need not be 65 s for everybody. Old bytes have an `acceptBefore` below the time at which the old hosts stopped, plus the packages' 60 s and the skew. Rejecting just those holds new sends back for the skew alone, and stock wallets not at all. That time is the end of the lease's takeover, and not `forced_s`.
 3. **A revert comes back as a failure that spends its nonce.** Today it is refused if it would succeed, which takes its sender's later final payments with it. `Executor::install` can raise the nonce, but past state, traces and the outside EVM all replay included transactions, and must learn the rule too.
 4. **A digest of each call's effects,** which ends [the caught failure](a-caught-failure-after-a-restore.md). It must cover the coin that a call moved as well as its logs, and receipts do not have that. Gas is no stand-in, since a payment of coin costs the same whether or not it fails. At 30,000 calls a second the digests take 1 MB a second, so they need a journal and a list of their own, or they would push real refusals out.
-5. **Check the run against the restored log,** by `manifest.log`. Records do not have it yet. It matters if the log was forced during the lost period, and a backup from before that brings its lost records back.
-6. **List once too.** The list of refusals still grows at each search, so a refusal of a block that was rebuilt can be listed before the archive shows its rival. With the fence on every chain, a forced ledger needs only the granted blocks' hashes, and no consent.
-7. **Name the consent.** `--confirm-end` should take the block, and `--accept-lost-refusals` a digest of the gaps, and `EndReview` should check both, as it checks the granted block today.
-8. **Upload the newest pieces to each store by itself.** One uploader for each store would replace `backup/copies.rs` and `copy_pieces`. Overlapping pieces are allowed already.
+5. **List once too.** The list of refusals still grows at each search, so a refusal of a block that was rebuilt can be listed before the archive shows its rival. With the fence on every chain, a forced ledger needs only the granted blocks' hashes, and no consent.
+
+## The fence on every chain, and why it is not merged
+
+The branch `recovery-fence` has it, in about 120 lines, and deletes the test for whether a lost history had deadlines. No chain reopens below version 7 there, but for a devnet from before release 0.4.0, which has no second officer to take it past version 5.
+
+| What stood in the way | What we did |
+| --- | --- |
+| Nothing keeps Harrowgate's clock near the log's on a chain with no limit. | The search asks the log for its time, and the grant carries the difference. The log's report would not do, since it may come while the ledger is at version 6. |
+| A mark would give the chain cut-offs, orders and searches after a forced log for good. | The ledger forgets the fence once a block has committed that began past it. |
+| Such a chain takes sends during a review. | We put the fence where the review began. **That was the mistake.** |
+
+A new seeded search with no limit and 15% of the evidence lost passed. The whole suite then failed 21 tests of real processes.
+
+| Tests | Where they stand on the branch |
+| --- | --- |
+| Those that restore an earlier release's backup or archive, in `leaving_version_*`, `upgrading`, `converting` and `lost_objects` | They pass, once. They now activate first, and three expect the payments in flight to expire. No second reader has seen those changes. |
+| `a_refusal_outlasts_every_disk_although_its_commit_was_not_archived` | It passes, and now expects `expired` where it saw `refused_before`. |
+| `the_archive_alone_keeps_an_expiry_when_a_recovery_undoes_the_limit` | It needs the same change. |
+| One of `losing_disks::a_site_is_lost…` | It fails when a payment happens to be in flight at the recovery, since that expires. Others may do so too. |
+
+A model then tried it on real processes. A wallet sent a final payment again during a review, the ledger was forced once more before that review ended, and the second fence expired the payment for good. Chains with no deadlines do not have that bug today, so we held the change back. By our reading, a chain whose limit was first set in the lost period has it already.
+
+Keeping the first review's start would not be safe. The ledger may have reopened in between, and been forced back to a disk from before that, and nothing can prove that it had not.
+The remedy is the one that chains with deadlines have: **take no new send during a review, on any chain, and put the fence at the reopening.** The heartbeat must then say that Harrowgate is closed, and the tests that send during a review must change. That also makes it needless to refuse [a first limit during a review](bugs/a-resend-during-the-review-expired.md).
+
+The same model saw that `activate` fails while a builder or a verifier has an alarm, as after a forced ledger, unless it gets `--gone`. That matters more once every reopening needs version 7.
