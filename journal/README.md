@@ -96,7 +96,6 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | --- | --- | --- |
 | [a-cache-before-the-allocator](a-cache-before-the-allocator.md) | Each thread reuses its last small blocks. jemalloc and snmalloc were no faster. |  |
 | [a-cheaper-trie](a-cheaper-trie.md) | An update works on 128 changes at a time. The counts of owners stay. |  |
-| [a-lost-site-at-a-high-rate](a-lost-site-at-a-high-rate.md) | Runs on 28 machines at three sites, before and after the changes to the links and the gate. |  |
 | [a-profile-guided-build](a-profile-guided-build.md) | A script builds with a profile. Link-time optimisation did not pay. |  |
 | [batch-signatures](batch-signatures.md) | Verifiers check signatures in batches, against the keys in the log. | The sum: [cheaper-verifiers](cheaper-verifiers.md) |
 | [buckets-that-split-later](buckets-that-split-later.md) | Buckets of 48 leaves keep a wallet under 150 bytes, at a cost to blocks in flight. | Overturned by [state-in-place](state-in-place.md) |
@@ -347,6 +346,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | Entry | Summary | Overturned by |
 | --- | --- | --- |
 | [a-bench-of-a-hundred-million-wallets](a-bench-of-a-hundred-million-wallets.md) | Addresses in batches, balances of the touched wallets, and PSS. |  |
+| [a-lost-site-at-a-high-rate](a-lost-site-at-a-high-rate.md) | On 28 machines, losing the leaders' site at 100,000 a second went from +19 s to under +1.8 s with nothing shed. At 150,000 it went from +94 s to +2.7 and +8.1 s, which misses the target. |  |
 | [a-nation-on-many-machines](a-nation-on-many-machines.md) | A hundred million wallets at three sites, and why wrong predictions limit the rate at a distance. |  |
 | [baseline](baseline.md) | The first complete version, against which later ones are timed. |  |
 | [fifty-thousand-on-one-machine](fifty-thousand-on-one-machine.md) | Why 50,000 transactions a second were first missed on one machine. | The design that it proposed: [hold-list](hold-list.md) |

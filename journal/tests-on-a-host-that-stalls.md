@@ -35,7 +35,7 @@ CI kept no logs either: the panic deleted a cluster's folder before `.ci/isolate
 
 The first form repeated every failure for 30 s, and waited up to 120 s for a status with the right words. A second reader showed that this passes a product which is wrong at first, such as a status that exits with 0 and then with 1.
 So a thread on each core now measures stalls. A test whose point is the first look or the first try repeats it only within 15 s of one, and is otherwise as strict as before. A status that must fail may never pass.
-A later reader found thirteen more places that were looser than they had been, and [twelve are mended here](#what-was-too-loose).
+A later reader found thirteen more places that were looser than they had been, and [all are mended](#what-was-too-loose).
 
 ## The audits
 

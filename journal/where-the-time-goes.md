@@ -335,3 +335,5 @@ We looked up the six that the reports named. Each had ended 35 s before it was d
 - We gave the one-site generators 160 s to set up, and half of them needed more. We then started them again on the used chain, where they must read all 100 million balances, and lost six more minutes. Each run needs a new chain.
 
 The third cluster had 105 machines at first, was held for 29 minutes, and took 205 core-hours. All three took 414. The fourth had 113 at first, was held for 31 minutes, and took 309.
+
+[A lost site at a high rate](a-lost-site-at-a-high-rate.md) has the tables that came after these.
