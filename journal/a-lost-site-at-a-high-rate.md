@@ -127,4 +127,4 @@ We did not try a higher rate with a site lost, or repeat 200,000 a second at one
 - Twice we gave the generators too little time to set up. With 4 million wallets they need 75 s from the nodes' start. With 100 million they need 200 s, and each follower 125 s more to make its file of wallets.
 - The rehearsal hung, because the store had made its bucket at a node's first upload, before the script asked for it.
 
-The runs took two clusters for 135 minutes in all, and 428 core-hours, of which about 75 went on [the sweep of outages](a-sweep-of-outages.md).
+The runs took two clusters for 137 minutes in all, and 429 core-hours, of which about 75 went on [the sweep of outages](a-sweep-of-outages.md).
