@@ -82,6 +82,24 @@ The three ran together, against the same code without them, alternately. That wa
 
 The first run with the changes lost over a third of its cores, so its bytes do not count. Checkpoints halved, and the followers' CPU fell by about 5% in one pair of runs. **The stalls remain, and these runs do not show that less is shed.**
 
+## Five minutes at 78,000 a second
+
+`709bc6a5` and `d6bb3ecf` alternated under the latter's impatient generator, with a new seed for each pair, on a machine without AVX-512. The newer build also has the gate that waits out an election, so the gain is not this entry's alone. No run broke a promise.
+
+| In this order | Wait | Turned away, of 23.4 million | Seconds that the host took | Seconds with a sync of over 250 ms | Written, GB | Checkpoints, GB | Cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `709bc6a5` | +9.08 s | 8,563,796 | 1,980 | 21 | 74 | 16.7 | 20.8 |
+| `d6bb3ecf` | +7.05 s | 4,069,640 | 692 | 52 | 79 | 11.8 | 22.3 |
+| `709bc6a5` | +5.76 s | 5,437,966 | 609 | 35 | 85 | 19.3 | 23.2 |
+| `d6bb3ecf` | +2.11 s | 150,272 | 40 | 25 | 88 | 13.4 | 24.0 |
+| `709bc6a5` | +1.61 s | 1,244,212 | 5 | 25 | 98 | 23.2 | 25.8 |
+| `d6bb3ecf` | **+0.77 s** | **0** | 8 | 28 | 88 | 13.3 | 23.1 |
+
+**One run of three held, so the target is missed.** The host grew quieter throughout, which favours the second of each pair, and only the last pair is a fair comparison. There the disk stalled as often for both builds, and only the older one shed.
+
+The fourth run shed in one spell, at 238 s. The disk's stalls had ended 6 s earlier, but copies were still arriving at 80,000 a second. So a storm of copies outlasts its cause, and the older build also had storms with no slow sync at their start.
+A cheaper answer to a copy is the next thing to try.
+
 ## Where a follower's CPU goes
 
 This is `perf` on 14 cores of a busy machine with AVX-512, at 45,000 a second, before the changes. The figures are shares of those cores, of which the nodes had about two thirds.
