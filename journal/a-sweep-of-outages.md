@@ -44,7 +44,7 @@ So a cell now gets two cores, and the table says how busy they were.
 
 ## The whole sweep
 
-All 240 cells ran once, with a release build of 6bad966d, on 28 virtual machines with Zen 4 cores. Each cell had two cores for all its nodes and its generator. **203 held.**
+All 240 cells ran once, with a release build of `f9cdf12b` plus the changes to checkpoints, edits and reviews that were then under way, on 28 virtual machines with Zen 4 cores. Each cell had two cores for all its nodes and its generator. **203 held.**
 
 The same sweep on 709bc6a5 was stopped when 231 cells had ended, of which 188 held.
 
@@ -58,7 +58,7 @@ The same sweep on 709bc6a5 was stopped when 231 cells had ended, of which 188 he
 **22 cells got better, and 14 got worse.** All 14 have deadlines and busy senders, and the provers, the builder or the verifier away. The likely cause, which no run has isolated, is [the gate behind an expired backlog](expired-backlogs.md).
 709bc6a5 took those sends and expired them as they came. Now they pile up at the wallets, behind nonces that have expired, and all come at once when the gate opens. Refusing such a send at once, with a reason, would tell its wallet to stop.
 
-No report of 6bad966d showed a wrong answer, though four could not check some rules in full, and three reports were not fetched. Four broke the part of P13 which says that the chain pays again once faults stop. The misses are of three kinds.
+No report of that build showed a wrong answer, though four could not check some rules in full, and three reports were not fetched. Four broke the part of P13 which says that the chain pays again once faults stop. The misses are of three kinds.
 
 1. **Arithmetic.** With the verifier held and no deadlines, four cells paid 94 to 100%, late, while their backlog shrank.
 2. **A held verifier with deadlines misses again and again,** in all 12 cells with busy senders. Wallets resend all that was shed as soon as the node takes sends. The verifier cannot confirm that in time, so it expires too.
