@@ -11,7 +11,7 @@
 **Fix.** A cancel votes only if the new place still waits for the archive and takes a write. Otherwise it stores `cancelled` with a conditional put, and repeats it in the next mark.
 A command that had only stalled could still replace the first of these, at a bucket that ignores conditions. So it reads the marks again before it opens the new place.
 
-**What remains.** At such a bucket, both commands can succeed if the stalled put lands between the cancel's two marks, and the new place answers the move but not the cancel. Avoiding that would mean waiting for a command that may be dead.
+**What remains.** At such a bucket, both commands can succeed if the stalled put lands between the cancel's two marks, and the new place answers the move but not the cancel. We thought that avoiding it meant waiting for a command that may be dead, but [it does not](a-move-and-its-cancel-both-succeeded.md).
 
 **Test.** `a_move_to_a_lost_place_is_cancelled_even_after_its_last_vote`.
 

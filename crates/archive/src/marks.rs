@@ -8,7 +8,7 @@ use std::sync::Arc;
 use kestrel_net::checked;
 use serde::{Deserialize, Serialize};
 
-use crate::{Archive, Created, Error, Location, error::unavailable, store::IfPresent};
+use crate::{Archive, Created, Error, Location, error::unavailable};
 
 pub(crate) const FOLDER: &str = "moves";
 
@@ -75,6 +75,18 @@ impl Place {
 
     /// A mark that is lost is left out, since another here or at the other place says the same.
     pub async fn read(&self) -> Result<Self, Error> {
+        let mut place = self.read_as_it_is().await?;
+        // A cancel that has not seen this mark may yet follow it, so it counts only once it is repeated.
+        if let Some(Mark { step: Step::Moved, id }) = place.last().cloned()
+            && place.archive.find(&doubt(place.next - 1)).await?.is_some()
+        {
+            place.repeat(Step::Moved, &id).await?;
+            return self.read_as_it_is().await;
+        }
+        Ok(place)
+    }
+
+    async fn read_as_it_is(&self) -> Result<Self, Error> {
         let names = self.archive.list(FOLDER).await?;
         let mut numbers = Vec::from_iter(names.iter().filter_map(|(it, _)| it.parse::<u32>().ok()));
         numbers.sort_unstable();
@@ -124,7 +136,7 @@ impl Place {
         if self.last() == Some(&mark) {
             return Ok(());
         }
-        self.add(mark, IfPresent::Lose).await
+        self.add(mark).await
     }
 
     /// Says twice that the archive has arrived. Once the old place is deleted nothing else does, and
@@ -134,25 +146,41 @@ impl Place {
         self.repeat(Step::Arrived, id).await
     }
 
-    /// Cancels a move without a vote, since a dead command's vote for `Moved` would win that.
+    /// Cancels a move without a vote on the next mark, since a dead command's vote for `Moved` would win that.
     ///
-    /// If that command has only stalled, and the bucket ignores conditions, its put may yet replace
-    /// the first of these marks. The second then still has the last word.
+    /// That command may only have stalled, and a bucket may let its put replace another. So this casts
+    /// doubt on the next mark before it looks for that, and whoever reads `Moved` then looks for the doubt.
+    /// If this misses the mark, and a reader sees both, the vote on the mark after it decides.
     pub async fn abandon(&mut self, id: &MoveId) -> Result<(), Error> {
-        self.add(Mark { step: Step::Cancelled, id: id.clone() }, IfPresent::Keep).await?;
-        self.repeat(Step::Cancelled, id).await
+        self.archive.store(&doubt(self.next), Default::default()).await?;
+        if !self.is_unchanged().await? {
+            return Err(overtaken());
+        }
+        self.next += 1;
+        self.add(Mark { step: Step::Cancelled, id: id.clone() }).await?;
+        self.fill_gap().await
+    }
+
+    /// Nodes look only for the next mark, so they learn of an abandoned move from the one that it skipped.
+    pub async fn fill_gap(&self) -> Result<(), Error> {
+        let Some(last @ Mark { step: Step::Cancelled, .. }) = self.last() else { return Ok(()) };
+        let skipped = self.next.saturating_sub(2);
+        if self.archive.find(&doubt(skipped)).await?.is_some() {
+            _ = self.archive.fill(&name(skipped), checked::encode(last).into()).await?;
+        }
+        Ok(())
     }
 
     async fn repeat(&mut self, step: Step, id: &MoveId) -> Result<(), Error> {
-        match self.add(Mark { step, id: id.clone() }, IfPresent::Lose).await {
+        match self.add(Mark { step, id: id.clone() }).await {
             Err(error) if error == overtaken() => Ok(()),
             added => added,
         }
     }
 
-    async fn add(&mut self, mark: Mark, if_taken: IfPresent) -> Result<(), Error> {
+    async fn add(&mut self, mark: Mark) -> Result<(), Error> {
         let bytes = checked::encode(&mark).into();
-        match self.archive.put_new(&name(self.next), bytes, if_taken).await? {
+        match self.archive.create(&name(self.next), bytes).await? {
             Created::Ours => self.marks.push(mark),
             Created::Taken(_) => return Err(overtaken()),
         }
@@ -163,6 +191,10 @@ impl Place {
 
 fn name(number: u64) -> String {
     format!("{FOLDER}/{number}")
+}
+
+fn doubt(number: u64) -> String {
+    format!("{FOLDER}/{number}.doubted")
 }
 
 pub(crate) fn overtaken() -> Error {

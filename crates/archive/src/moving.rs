@@ -70,7 +70,7 @@ impl Move {
                 }
                 source.abandon(&id).await?;
             }
-            _ => {}
+            _ => source.fill_gap().await?,
         }
         if source.location == *to {
             return Ok(None);

@@ -1,4 +1,4 @@
-use std::{mem::take, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, mem::take, pin::pin, sync::Arc, time::Duration};
 
 use tokio::sync::oneshot;
 
@@ -281,6 +281,58 @@ async fn a_move_to_a_lost_place_is_cancelled_even_after_its_last_vote() {
     };
     assert!(tokio::join!(moving.finish(), cancel).0.is_err());
     assert_eq!([home_from(&old).await, home_from(&new).await], [Ok(old.clone()), Ok(old.clone())]);
+}
+
+/// The move's last put lands before each of the cancel's puts in turn.
+#[tokio::test]
+async fn a_move_and_its_cancel_never_both_succeed_at_a_bucket_that_ignores_conditions() {
+    let mut winners = BTreeSet::new();
+    for calls in 0.. {
+        let (server, target) = (Server::start().await, Memory::default());
+        let [old, new] = [URL, "s3://new"].map(|url| url.parse::<Location>().unwrap());
+        let opener = |target: &Memory| -> Open {
+            let (places, home) =
+                ([target.archive("chain"), server.archive(URL, "chain")], old.clone());
+            Arc::new(move |at| Ok(places[usize::from(*at == home)].clone()))
+        };
+        let (open, without_target) = (opener(&target), opener(&Memory::default()));
+        let moving = Move::begin_with(open.clone(), &old, &new).await.unwrap().unwrap();
+        let (arrived, release) = stall_first_put(&server, "chain/moves/2");
+        let moving = tokio::spawn(moving.finish());
+        arrived.await.ok();
+
+        let ((resume, held), (pause, paused)) = (oneshot::channel(), oneshot::channel::<()>());
+        let (mut stall, mut puts) = (Some((held, pause)), 0);
+        server.set_faults(move |method, _| {
+            puts += usize::from(method == "PUT");
+            let stall = stall.take_if(|_| puts > calls);
+            Some(
+                stall.map_or(Fault::IgnoreCondition, |(held, _)| Fault::IgnoreConditionAfter(held)),
+            )
+        });
+        let mut cancel = pin!(Move::begin_with(without_target, &old, &old));
+        let early = tokio::select! {
+            cancelled = &mut cancel => Some(cancelled),
+            _ = paused => None,
+        };
+        let (is_last, resume) = (early.is_some(), early.is_none().then_some(resume));
+        drop(release);
+        let has_moved = moving.await.unwrap().is_ok();
+        drop(resume);
+        let is_cancelled =
+            if let Some(cancelled) = early { cancelled } else { cancel.await }.is_ok();
+
+        assert_ne!(has_moved, is_cancelled, "after {calls} puts");
+        for start in [&old, &new] {
+            let route = Route::find(&Place::unread(start, open.clone()).unwrap()).await.unwrap();
+            assert_eq!(route.home.location == new, has_moved, "after {calls} puts");
+        }
+        winners.insert(has_moved);
+        if is_last {
+            break;
+        }
+    }
+    assert_eq!(winners.len(), 2);
 }
 
 /// Has the server ignore conditions. The first put of `stalled` ends the receiver, and then waits
