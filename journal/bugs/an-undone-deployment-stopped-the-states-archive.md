@@ -16,6 +16,7 @@ A follower with an empty disk later took the builder's snapshot. The log archive
 | Do not hash ahead in a block with a deployment | One deployment in each block would slow everybody's finality. |
 | Write only the code that some account has | It would also heal a node that has such code already. But an image would need a pass over every account before its first byte, and its bytes would differ from the last release's during an upgrade. |
 
-**What is left.** A follower that has such code from an earlier release keeps it. Empty its folder, and that of each builder that may have it, while another follower runs.
+**Followers that had such code already** kept it through the upgrade, so the archiving stayed stopped. We then took the second option too, but only for the snapshots that are compared, and not for checkpoints.
+Each upload costs its two followers one more pass over the accounts. During an upgrade, an old and a new follower disagree if the chain has code that no account uses any more, such as a replaced delegation.
 
-**Test.** `a_deployment_that_is_taken_back_after_hashing_leaves_nothing_in_the_states_image`.
+**Tests.** `a_deployment_that_is_taken_back_after_hashing_leaves_nothing_in_the_states_image` and `a_follower_with_code_that_no_account_has_still_agrees_with_the_others`.

@@ -67,6 +67,15 @@ pub fn write_snapshot(block: &Block, mut out: impl Write) -> io::Result<()> {
     out.flush()
 }
 
+/// As [`write_snapshot`], for a reader that compares two nodes' bytes. It leaves out the code that no
+/// account has, since earlier releases kept that of undone deployments on some nodes only.
+pub(super) fn write_comparable(block: &Block, mut out: impl Write) -> io::Result<()> {
+    write_summary(block, None, Bytes::new(), &mut out)?;
+    let state = block.state.without_code(&block.state.unused_code());
+    state.write_delta(&State::default(), &mut out)?;
+    out.flush()
+}
+
 /// Reads what [`write_snapshot`] wrote, and checks it against its own header. `params` are those of genesis.
 pub fn read_snapshot(params: &Params, mut input: impl Read) -> anyhow::Result<Block> {
     Ok(Summary::read(&mut input)?.read_block(params, None, input)?)

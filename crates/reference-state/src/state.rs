@@ -1,9 +1,10 @@
 //! The world state.
 
 use std::borrow::Cow;
+use std::convert::Infallible;
 use std::sync::Arc;
 
-use alloy_primitives::{Address, B256, Bytes, KECCAK256_EMPTY, U256, keccak256};
+use alloy_primitives::{Address, B256, Bytes, KECCAK256_EMPTY, U256, keccak256, map::B256Set};
 use kestrel_crypto::keccak_each;
 use rayon::prelude::*;
 
@@ -83,6 +84,19 @@ impl State {
             Change::Other(change) => change.map(|change| changed_account(old, change)),
         });
         Self(Arc::new(Version { accounts, code: self.code_with(&changes.code) }))
+    }
+
+    pub fn unused_code(&self) -> Vec<B256> {
+        let mut unused = B256Set::default();
+        let Ok(()) = self.0.code.diff(&Trie::default(), |hash, _, _| {
+            unused.insert(*hash);
+            Ok::<_, Infallible>(())
+        });
+        let Ok(()) = self.0.accounts.diff(&Trie::default(), |_, _, account| {
+            account.inspect(|it| _ = unused.remove(&it.code_hash()));
+            Ok::<_, Infallible>(())
+        });
+        unused.into_iter().collect()
     }
 
     #[must_use]

@@ -132,6 +132,11 @@ impl State {
         on_either!(self, it => it.apply(changes).into())
     }
 
+    /// The hashes of its code that no account has. It reads every account, on one thread.
+    pub fn unused_code(&self) -> Vec<B256> {
+        on_either!(self, it => it.unused_code())
+    }
+
     /// Forgets code that no account has, since its deployment was taken back. No root covers code, but
     /// an image has it all, and every node must write the same one.
     #[must_use]

@@ -1,17 +1,18 @@
 //! Makes the state after some changes.
 
 use std::borrow::Cow;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use alloy_primitives::{B256, Bytes, KECCAK256_EMPTY, U256, keccak256};
+use alloy_primitives::{B256, Bytes, KECCAK256_EMPTY, U256, keccak256, map::B256Set};
 use alloy_trie::EMPTY_ROOT_HASH;
 use kestrel_crypto::keccak_each;
 use rayon::prelude::*;
 
 use crate::account::{self, Account, Storage};
 use crate::state::{State, Version};
-use crate::trie::{Keyed, Kind, Mode, PARALLEL_CHANGES, order};
+use crate::trie::{Keyed, Keys, Kind, Mode, PARALLEL_CHANGES, order};
 use crate::{AccountChange, Changes, prefetch};
 
 /// Fewer keys than this are sorted on one thread.
@@ -60,6 +61,18 @@ impl State {
         next.add_code(&changes.code);
         next.write(&accounts);
         Self(Arc::new(next))
+    }
+
+    pub fn unused_code(&self) -> Vec<B256> {
+        let mut unused = B256Set::from_iter(self.0.code.keys().copied());
+        let Ok(()) = self.0.accounts.each_in(Keys::ALL, |leaf| {
+            let account = account::unpack(leaf.value).expect("a leaf has a value");
+            if account.code_hash != KECCAK256_EMPTY {
+                unused.remove(&account.code_hash);
+            }
+            Ok::<_, Infallible>(())
+        });
+        unused.into_iter().collect()
     }
 
     #[must_use]

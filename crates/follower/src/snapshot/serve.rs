@@ -51,7 +51,7 @@ pub(crate) fn serve(net: &Net, generation: u64, offered: Offered) {
             Ok(stream::once(block).flat_map(move |block| {
                 match (block, turn.clone().try_acquire_owned()) {
                     (Some(block), Ok(turn)) => {
-                        parts(turn, move |out| format::write_snapshot(&block, out)).boxed()
+                        parts(turn, move |out| format::write_comparable(&block, out)).boxed()
                     }
                     _ => stream::iter([Ok(Part::Busy)]).boxed(),
                 }

@@ -115,6 +115,17 @@ async fn one_broken_follower_changes_nothing_in_the_archive() {
     assert_eq!(fs::read_dir(archive.slot("")).unwrap().count(), 1);
 }
 
+/// An earlier release left such code where a deployment was rolled back.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_with_code_that_no_account_has_still_agrees_with_the_others() {
+    let archive = Archived::new().await;
+    let mut stale = (*archive.blocks[5]).clone();
+    let changes = kestrel_state::Changes { code: vec![vec![0x2a].into()], ..Default::default() };
+    stale.state = stale.state.apply(&changes);
+    archive.upload(1, [&archive.blocks[5], &stale]).await.unwrap();
+    assert_eq!(archive.start_of_a_new_node().await, 5);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_reader_passes_over_snapshots_that_are_damaged_cut_short_or_undone_by_a_restore() {
     let archive = Archived::new().await;
