@@ -2,7 +2,7 @@
 
 mod keys;
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{fs, path::PathBuf, process::Command, time::Duration};
 
 use alloy_primitives::{Address, B256};
 use kestrel::wallet::DEV_KEYS;
@@ -792,4 +792,41 @@ async fn a_reduction_that_this_history_has_under_another_name_is_not_made_again(
     fs::rename(hosts.home().join("tuesday"), hosts.home().join("monday")).unwrap();
     let _nodes = restore_backup(&hosts, &cluster, 2).await;
     assert_eq!(amounts_after_review(&hosts, &ids).await, ["7"]);
+}
+
+/// Harrowgate has reached the present time before it learns of the loss.
+#[tokio::test]
+async fn what_banks_took_back_stays_so_when_harrowgate_finds_itself_on_old_disks() {
+    let (hosts, cluster, mut nodes) = start_with(VERSION, "retain = '30s'").await;
+    let ids = [allocate(&hosts).await, allocate(&hosts).await];
+    Hosts::kill(&mut nodes).await;
+    let folders =
+        || cluster.nodes.iter().map(|it| (&it.data_dir, it.data_dir.with_extension("old")));
+    for (folder, image) in folders().filter(|it| it.0.exists()) {
+        assert!(Command::new("cp").arg("-R").args([folder, &image]).status().unwrap().success());
+    }
+    let mut nodes = hosts.spawn(&cluster, "all");
+    let reduces = async || as_owner(&hosts, format!("reduce {} 9 --command-id lost", ids[0])).await;
+    eventually("the reduction", async || (reduces().await.code == Some(0)).then_some(())).await;
+    run(&hosts, &format!("bank --as bank-02 withdraw-acceptance {}", ids[1])).await.succeeded();
+    let sealed = || {
+        let objects = crate::archiving::files_under(&hosts.home().join("archive"));
+        objects.iter().filter(|it| it.parent().unwrap().ends_with("ledger")).count()
+    };
+    let before = sealed();
+    eventually("their segment", async || (sealed() > before + 2).then_some(())).await;
+    until_archived(&hosts).await;
+    Hosts::kill(&mut nodes).await;
+    // A search that starts from the reboot allows for so much.
+    tokio::time::sleep(kestrel_retention::RESTORE_LOSS + Duration::from_secs(2)).await;
+
+    for (folder, image) in folders().filter(|it| it.1.exists()) {
+        kestrel_raft::admin::erase_mark(folder).unwrap();
+        fs::remove_dir_all(folder).and_then(|()| fs::rename(image, folder)).unwrap();
+    }
+    let _nodes = hosts.spawn(&cluster, "all");
+    crate::restoring::until_review_has_begun(&cluster).await;
+    assert_eq!(amounts_after_review(&hosts, &ids).await, ["1", "10"]);
+    let shown = as_owner(&hosts, format!("allocation {}", ids[1])).await.succeeded();
+    assert_eq!(field(&shown, "state"), "offered");
 }

@@ -30,11 +30,11 @@ use kestrel_net::blocking;
 use kestrel_node::Node;
 use kestrel_protocol::{Fork, Signature, ledger::Recovery};
 use kestrel_raft::{Bytes, Machine, MemoryTables, Replica};
-use kestrel_retention::{RESTORE_LOSS, while_leading};
+use kestrel_retention::{RESTORE_LOSS, SEGMENT_LIST, while_leading};
 use tokio::time::Instant;
 
 use self::{
-    applied::Own,
+    applied::{Own, is_sealed_in, segments},
     edits::{Allocations, Asked, TakenBack},
     record::{Decisions, Holder, Record},
     replaying::Replayer,
@@ -99,7 +99,8 @@ async fn carry_over_once(
     let archive = &archive;
     others.retain(|history| history.life.lineage != lineage_of(replica));
     others.sort_by_key(|history| history.life.lineage.rank());
-    let kept_ms = replica.read(|ledger, _| ledger.jumps().last().map_or(0, |(_, ms)| ms));
+    let kept_ms =
+        replica.read(|ledger, _| kept_times(ledger).last().and_then(Result::ok).unwrap_or(0));
     let reaches = |it: &History| it.life.last_ms + RESTORE_LOSS.as_millis() as u64 >= kept_ms;
     anyhow::ensure!(
         others.iter().any(reaches) || !replica.read(|ledger, _| ledger.needs_lost_history()),
@@ -111,8 +112,8 @@ async fn carry_over_once(
     let lost_ms = replica.read(|ledger, _| first_lost_ms(ledger, since_ms));
     let made = Vec::from_iter(own.carried_edits(since_ms));
     let found = Found { edits: TakenBack::after(&made), ..Found::default() };
-    let own = Own { replica: replica.clone(), open, lost_ms };
-    let mut search = Search { since_ms, archive, replayer, kept, own, found };
+    let own = Own { replica: replica.clone(), open, lost_ms: since_ms, reopened_ms: since_ms };
+    let mut search = Search { since_ms, lost_ms, archive, replayer, kept, own, found };
     for history in others.iter().filter(|it| it.life.last_ms >= since_ms) {
         search.read(history).await?;
     }
@@ -141,10 +142,22 @@ async fn carry_over_once(
     Ok(())
 }
 
-/// A time before all that the recoveries since the last review, at `reopened_ms`, have undone.
-fn first_lost_ms(ledger: &Ledger, reopened_ms: u64) -> u64 {
-    let kept = ledger.jumps().map(|(_, kept_ms)| kept_ms).filter(|ms| *ms >= reopened_ms).min();
-    kept.unwrap_or(0).saturating_sub(RESTORE_LOSS.as_millis() as u64).max(reopened_ms)
+/// The time of the state that each recovery went on from. A ledger that found itself on old disks had
+/// moved on to the present by then, so the error has only the time at which it did.
+fn kept_times(ledger: &Ledger) -> impl Iterator<Item = Result<u64, u64>> {
+    ledger.jumps().map(
+        |((_, forced_s), ms)| {
+            if forced_s > 0 && ms >= forced_s * 1000 { Err(ms) } else { Ok(ms) }
+        },
+    )
+}
+
+/// A time before all that the recoveries since the last review, at `reopened_ms`, have undone, if this
+/// history alone shows one.
+fn first_lost_ms(ledger: &Ledger, reopened_ms: u64) -> Option<u64> {
+    let since = kept_times(ledger).filter(|(Ok(ms) | Err(ms))| *ms >= reopened_ms);
+    let kept = since.map(Result::ok).min().unwrap_or(Some(0))?;
+    Some(kept.saturating_sub(RESTORE_LOSS.as_millis() as u64))
 }
 
 async fn open_allocations(replica: &Replica<Ledger>) -> Arc<Allocations> {
@@ -263,6 +276,8 @@ impl Found {
 struct Search<'a> {
     /// See [`Record::reopened_ms`].
     since_ms: u64,
+    /// See [`first_lost_ms`].
+    lost_ms: Option<u64>,
     archive: &'a Archive,
     replayer: &'a Replayer,
     kept: Arc<Kept>,
@@ -272,7 +287,8 @@ struct Search<'a> {
 
 impl Search<'_> {
     async fn read(&mut self, history: &History) -> anyhow::Result<()> {
-        let (snapshot, mut record) = self.read_snapshot(history).await?;
+        let (snapshot, mut record, shared_ms) = self.read_snapshot(history).await?;
+        self.own.lost_ms = self.lost_ms.unwrap_or(shared_ms).max(self.since_ms);
         let mut reached = snapshot.as_ref().map_or(0, |it| it.label.index);
         let pieces = Piece::after(self.archive, history.life.lineage, reached).await?;
         let end = pieces.iter().map(|piece| piece.last).max().unwrap_or(0);
@@ -308,23 +324,29 @@ impl Search<'_> {
         Ok(())
     }
 
-    /// The newest that is whole, and its record. With none, the record is that of genesis.
+    /// The newest that is whole, and its record. With none, the record is that of genesis. The time
+    /// is the end of its last segment that this history has too.
     async fn read_snapshot(
         &mut self,
         history: &History,
-    ) -> anyhow::Result<(Option<Snapshot>, Record)> {
+    ) -> anyhow::Result<(Option<Snapshot>, Record, u64)> {
         let mut snapshots = std::pin::pin!(history.every_snapshot(self.archive));
         let (mut whole, mut tables, mut problem) = (None, MemoryTables::default(), None);
         while let Some(snapshot) = snapshots.try_next().await? {
-            let keep = |table, _: &Bytes, _: &Bytes| table == ROOT;
+            let keep = |table, _: &Bytes, _: &Bytes| table == ROOT || table == SEGMENT_LIST;
             let scanned = snapshot.scan(self.archive, self.replayer.origin, keep).await?;
             let Ok(contents) = scanned.map_err(|lost| problem = Some(lost)) else { continue };
             (whole, tables, problem) = (Some(snapshot), contents.tables, None);
             break;
         }
         self.found.unread = problem.or(self.found.unread.take());
-        let config = self.replayer.config.clone();
-        Ok((whole, blocking(move || Record::read(&Ledger::load(&config, &tables), &tables)).await))
+        let (config, own) = (self.replayer.config.clone(), self.own.replica.view());
+        let read = move || {
+            let shared = segments(&tables).find(|it| is_sealed_in(it, &own));
+            let record = Record::read(&Ledger::load(&config, &tables), &tables);
+            (whole, record, shared.map_or(0, |it| it.last_ms))
+        };
+        Ok(blocking(read).await)
     }
 
     /// The commands that this history lacks, each with the last index of its piece, and whether there

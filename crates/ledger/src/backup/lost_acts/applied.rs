@@ -25,7 +25,8 @@ pub(super) struct Own {
     pub replica: Replica<Ledger>,
     /// The allocations and deposits that are open here.
     pub open: Arc<Allocations>,
-    /// See [`first_lost_ms`](super::first_lost_ms).
+    /// The end of its last review, and a time since then which is before all that the other has alone.
+    pub reopened_ms: u64,
     pub lost_ms: u64,
 }
 
@@ -50,6 +51,12 @@ impl Own {
 pub(super) fn segments(tables: &dyn ReadTables) -> impl Iterator<Item = Segment> {
     let before = |it: &Segment| holding(tables, Position(it.first.0.checked_sub(1)?));
     successors(holding(tables, Position(u64::MAX - 1)), before)
+}
+
+/// Whether the history with these tables has sealed that very segment.
+pub(super) fn is_sealed_in(segment: &Segment, tables: &dyn ReadTables) -> bool {
+    segment.bytes > 0
+        && holding(tables, segment.first).is_some_and(|it| it.point() == segment.point())
 }
 
 #[derive(Clone, Copy, Default)]

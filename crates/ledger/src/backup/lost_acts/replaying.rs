@@ -18,12 +18,12 @@ use kestrel_raft::{
     Tables,
     admin::{AdminError, Origin, Replay},
 };
-use kestrel_retention::{Segment, holding};
+use kestrel_retention::Segment;
 use nix::sys::statvfs::statvfs;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use super::{
-    applied::{Applied, Difference, IsShared, Own, segments},
+    applied::{Applied, Difference, IsShared, Own, is_sealed_in, segments},
     edits::Allocations,
     record::Record,
 };
@@ -177,14 +177,15 @@ async fn compare_edits(
     let read = move || {
         let (view, open) = (compared.replica.view(), &*compared.open);
         let (lost, parted) = copy.lock().replay.edit(|_, tables| {
-            let is_lost = |it: &Segment| it.bytes == 0 || it.last_ms >= compared.lost_ms;
+            // That time is too late if the group had run on old disks before it was forced.
+            let is_lost = |it: &Segment| {
+                it.bytes == 0
+                    || it.last_ms >= compared.lost_ms
+                    || it.last_ms >= compared.reopened_ms && !is_sealed_in(it, &view)
+            };
             let lost =
                 Applied::read(segments(tables).take_while(is_lost), tables, (open, &tests.0));
-            let is_sealed_there = |it: &Segment| {
-                it.bytes > 0
-                    && holding(tables, it.first).is_some_and(|there| there.point() == it.point())
-            };
-            (lost, Vec::from_iter(segments(&view).take_while(|it| !is_sealed_there(it))))
+            (lost, Vec::from_iter(segments(&view).take_while(|it| !is_sealed_in(it, tables))))
         });
         (lost, Applied::read(parted.into_iter(), &view, (open, &tests.1)))
     };
