@@ -129,7 +129,7 @@ impl Ledger {
     }
 
     /// The allocation, if it is open and this edit is `bank`'s to make.
-    fn editable(
+    pub(super) fn editable(
         &mut self,
         bank: BankId,
         id: B256,

@@ -13,7 +13,7 @@
 //! | `history`, `settled`, `updates`, `blocks`, `command_id`, `screening` | what has happened, and how it is stored and looked up |
 //! | `requests`, `orders`, `acts` | what waits for the second officer, and the record of privileged acts |
 //! | `days` | business days, and the currency |
-//! | `restores`, `review`, `rejoining`, `log_recovery` | going on after either group has lost history |
+//! | `restores`, `review`, `rejoining`, `held_edits`, `log_recovery` | going on after either group has lost history |
 //! | `amend`, `schedule`, `blocked`, `rotation` | the active protocol version, and amendments of parameters, wallets and keys |
 //! | `v1`, `old_policies` | the last entries and the tables of protocol version 1, and those of old devnets that held no legs |
 
@@ -38,6 +38,7 @@ mod filing;
 mod first_keys;
 mod follow;
 mod genesis_config;
+mod held_edits;
 mod history;
 mod holds;
 mod judging;

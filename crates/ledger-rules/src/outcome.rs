@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Allocation, BankId, Date, HoldTime, Memo, Movement, Order, Party, ServiceKey, Stage, Takeover,
-    WalletRow, blocked::MAX_BLOCKED, readers::MAX_READERS, registry::MAX_BANKS,
-    requests::MAX_REQUESTS, schedule::MAX_WAITING, tokens::OWN_ROTATIONS_PER_DAY,
-    writes::MAX_CONFIRMERS,
+    WalletRow, blocked::MAX_BLOCKED, held_edits::MAX_HELD_EDITS, readers::MAX_READERS,
+    registry::MAX_BANKS, requests::MAX_REQUESTS, schedule::MAX_WAITING,
+    tokens::OWN_ROTATIONS_PER_DAY, writes::MAX_CONFIRMERS,
 };
 
 /// The result of a command that took effect.
@@ -51,6 +51,9 @@ pub enum Done {
     /// Once it has been approved, it has the result of its act.
     Order(Order, Stage, Option<Box<Done>>),
     Rejoined(Party),
+    /// An edit that [waits for the approver](super::held_edits), with what it is about as that is now.
+    /// It is never stored.
+    Held(Box<Done>),
 }
 
 impl Done {
@@ -80,6 +83,7 @@ impl Done {
             | Self::BankRetired(bank) => Some(*bank),
             Self::Movement(movement, _) => movement.payer().max(movement.recipient()),
             Self::Order(_, _, done) => done.as_ref()?.newest_bank(),
+            Self::Held(unchanged) => unchanged.newest_bank(),
             Self::TokenRotated(_)
             | Self::Rejoined(_)
             | Self::DayClosed { .. }
@@ -254,6 +258,12 @@ pub enum CommandError {
     UnworkableLimit(UnworkableLimit),
     #[error("the time limit was lengthened lately, and can be again in {wait_ms} ms")]
     LimitIsChanging { wait_ms: u64 },
+    #[error(
+        "{MAX_HELD_EDITS} of this bank's edits are waiting for the approver already; do not rejoin yet, \
+         but ask both officers to vouch for your token with `kestrel operator rotate-token`"
+    )]
+    #[strum(serialize = "bank_in_review")]
+    TooManyHeldEdits,
 }
 
 pub type Outcome = Result<Done, CommandError>;

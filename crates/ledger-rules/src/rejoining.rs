@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     BankId, CommandError, Done, Kind, Ledger, Outcome, Party, Stage, Takeover, Waiting,
-    tables::ROOT,
+    held_edits::drop_held_edits, tables::ROOT,
 };
 
 const ROW: &[u8] = b"rejoining";
@@ -205,11 +205,17 @@ impl Ledger {
         tables: &mut dyn Tables,
     ) -> Result<(), CommandError> {
         let party = Party::Bank(bank);
-        match self.keeps_token(bank, token_hash) {
+        let keeps_token = self.keeps_token(bank, token_hash);
+        match keeps_token {
             true => _ = self.end_readers(party, None, tables),
             false => _ = self.rotate_token(party, token_hash, tables)?,
         }
-        match self.rejoining.parties.get(&party) == Some(&Step::Asked(id)) {
+        let is_its_own_request = self.rejoining.parties.get(&party) == Some(&Step::Asked(id));
+        match keeps_token || is_its_own_request {
+            true => self.apply_held_edits(bank, tables),
+            false => drop_held_edits(bank, tables),
+        }
+        match is_its_own_request {
             true => self.let_rejoin(party, tables),
             false => self.set_step(party, Step::Vouched, tables),
         }

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Action, BankId, Blocking, CommandError, Deed, Done, Edit, KeyOf, Ledger, Party, Registry,
-    Write, blocked::read_wallet, fold_name, read_acts, tables::ROOT,
+    Write, blocked::read_wallet, fold_name, held_edits, read_acts, tables::ROOT,
 };
 
 /// The last recovery whose lost history has been dealt with.
@@ -327,7 +327,12 @@ impl Ledger {
             Edit::Reduce(amount) => Edit::Reduce(amount.min(open.amount - open.reducing)),
             other => other,
         };
-        open.editor(edit).is_some_and(|bank| self.edit(bank, id, edit, tables).is_ok())
+        let has_applied =
+            open.editor(edit).is_some_and(|bank| self.edit(bank, id, edit, tables).is_ok());
+        if let (Edit::Reduce(amount), true) = (edit, has_applied) {
+            held_edits::note_carried_reduction(open.owner, (id, amount), tables);
+        }
+        has_applied
     }
 
     fn remove_again(&mut self, removal: Restriction, tables: &mut dyn Tables) -> bool {
@@ -361,7 +366,12 @@ impl Ledger {
                     self.give_unusable_token(Party::Approver, hash, tables);
                     true
                 }
-                Restriction::EndToken(_, hash) => self.end_token(hash, tables),
+                Restriction::EndToken(_, hash) => {
+                    if let Some(Party::Bank(bank)) = self.authenticate(hash) {
+                        held_edits::drop_held_edits(bank, tables);
+                    }
+                    self.end_token(hash, tables)
+                }
                 Restriction::Freeze(bank) => {
                     self.set_frozen(bank, true, tables);
                     true

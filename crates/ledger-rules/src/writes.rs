@@ -115,6 +115,16 @@ impl Ledger {
         screened: Option<Position>,
         tables: &mut dyn Tables,
     ) -> Written {
+        self.write_or_hold(write, (screened, self.holds_edits_of(write.party)), tables)
+    }
+
+    /// An edit whose notice is from before a recovery is not held, since its token was not in doubt then.
+    pub(super) fn write_or_hold(
+        &mut self,
+        write: &Write,
+        (screened, holds_edits): (Option<Position>, bool),
+        tables: &mut dyn Tables,
+    ) -> Written {
         if let Err(refusal) = self.check_review(write) {
             return Written::Applied(Err(refusal));
         }
@@ -125,8 +135,11 @@ impl Ledger {
         if let Err(refusal) = self.check_admission(write) {
             return Written::Applied(Err(refusal));
         }
+        if let Some(outcome) = self.repeat_of_held_edit(write, tables) {
+            return Written::Applied(outcome);
+        }
         let outcome = match write.party {
-            Party::Bank(bank) => self.act_for_bank(bank, write, tables),
+            Party::Bank(bank) => self.act_for_bank(bank, (write, holds_edits), tables),
             Party::Operator if self.has(Fork::TwoOfficers) && self.is_order(&write.action) => {
                 self.request_order(write, tables)
             }
@@ -134,13 +147,29 @@ impl Ledger {
             Party::Approver => self.act_for_approver(write, tables),
             Party::Builder => Err(CommandError::Forbidden),
         };
-        let record = encode(&(&write.action, &outcome));
-        self.record_history(Key(Subject::Command, &write.key()), &record, tables);
-        self.record_command(write, &outcome, tables);
+        if !matches!(outcome, Ok(Done::Held(_)) | Err(CommandError::TooManyHeldEdits)) {
+            self.record_write(write, &outcome, tables);
+        }
         Written::Applied(outcome)
     }
 
-    fn act_for_bank(&mut self, bank: BankId, write: &Write, tables: &mut dyn Tables) -> Outcome {
+    pub(super) fn record_write(
+        &mut self,
+        write: &Write,
+        outcome: &Outcome,
+        tables: &mut dyn Tables,
+    ) {
+        let record = encode(&(&write.action, outcome));
+        self.record_history(Key(Subject::Command, &write.key()), &record, tables);
+        self.record_command(write, outcome, tables);
+    }
+
+    fn act_for_bank(
+        &mut self,
+        bank: BankId,
+        (write, holds_edits): (&Write, bool),
+        tables: &mut dyn Tables,
+    ) -> Outcome {
         let secret = write.token_hash;
         match write.action {
             Action::SetFrozen(..)
@@ -188,6 +217,9 @@ impl Ledger {
             }
             Action::Return(ref terms) => self.return_withdrawal(bank, terms, secret, tables),
             Action::AddReader(ref new) => self.add_reader(write.party, new, tables),
+            Action::Edit(id, edit) if holds_edits => {
+                self.hold_edit((bank, write), (id, edit), tables)
+            }
             Action::Edit(id, edit) => self.edit(bank, id, edit, tables),
             Action::Transfer(ref terms) => {
                 self.order(Route::Transfer { payer: bank }, terms, secret, tables)

@@ -161,6 +161,8 @@ pub enum Fork {
     /// The update for a loss that starts at a kept order names the block which has that order. Before, it
     /// named the block before that too.
     LossSparesClosedBlocks,
+    /// After a recovery, a bank's edits apply only once the approver has vouched for the token that made them.
+    EditsAwaitTheApprover,
 }
 
 impl Fork {
@@ -226,6 +228,7 @@ impl Fork {
             Self::RefusedNonceBlocks => 7,
             Self::Grants => 7,
             Self::LossSparesClosedBlocks => 7,
+            Self::EditsAwaitTheApprover => 7,
         }
     }
 }

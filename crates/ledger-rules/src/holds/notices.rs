@@ -249,7 +249,7 @@ impl Ledger {
                     self.write_on_notice(write, (screened, Some(since_ms)), tables);
                 }
                 Pending::Shown(write) | Pending::Unshown(write) => {
-                    match (self.write(&write, screened, tables), shown) {
+                    match (self.write_or_hold(&write, (screened, false), tables), shown) {
                         (Written::Applied(Ok(done)), _) => {
                             self.seen.passed.add(version, write, done)
                         }

@@ -69,6 +69,7 @@ impl Error {
             | CommandError::NotActivated
             | CommandError::UnknownBank
             | CommandError::BankInReview
+            | CommandError::TooManyHeldEdits
             | CommandError::ClosedForReview => Self::Refused(refusal),
             _ => Self::Recorded(refusal),
         }
@@ -112,7 +113,9 @@ impl From<Error> for ErrorObjectOwned {
                     CommandError::Forbidden
                     | CommandError::NotApprover
                     | CommandError::ReadOnly => (-32003, None),
-                    CommandError::ClosedForReview | CommandError::BankInReview => (-32005, None),
+                    CommandError::ClosedForReview
+                    | CommandError::BankInReview
+                    | CommandError::TooManyHeldEdits => (-32005, None),
                     CommandError::CommandIdReused | CommandError::CommandExpired => {
                         (-32000, Some("commandId"))
                     }

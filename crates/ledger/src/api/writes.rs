@@ -65,6 +65,9 @@ impl Api {
         };
 
         self.check_version(&action).await?;
+        if likely.is_none() && matches!(action, Action::Edit(..)) && action.only_restricts() {
+            Box::pin(self.check_can_hold(party)).await?;
+        }
         let write = Write { party, token_hash: credential.0, command_id, action };
         if party.is_officer() {
             Box::pin(self.check_pass(&write, pass)).await?;
@@ -101,6 +104,15 @@ impl Api {
             check()?;
         }
         Ok(())
+    }
+
+    /// Protocol version 6 would let a revived token revoke for good.
+    async fn check_can_hold(&self, party: Party) -> Result<(), Error> {
+        let must_refuse = || self.replica.read(|ledger, _| ledger.cannot_hold_edits_of(party));
+        if must_refuse() {
+            self.replica.barrier().await?;
+        }
+        if must_refuse() { Err(CommandError::NotActivated.into()) } else { Ok(()) }
     }
 
     async fn is_repeat(&self, write: &Write) -> Result<bool, Error> {
@@ -200,6 +212,11 @@ pub fn result(done: Done, registry: &Registry) -> Box<RawValue> {
             if let Some(done) = done {
                 view["result"] = json!(result(*done, registry));
             }
+            render(&view)
+        }
+        Done::Held(unchanged) => {
+            let mut view = json!(result(*unchanged, registry));
+            view["awaitsApprover"] = json!(true);
             render(&view)
         }
         Done::Reader(name) => render(&json!({ "name": name })),

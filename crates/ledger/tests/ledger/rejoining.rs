@@ -78,7 +78,7 @@ fn a_bank_that_has_not_acted_is_frozen_until_it_has_whatever_the_operator_does()
     assert_eq!(draw(&world, id), Err(Reason::BankFrozen));
     assert_eq!(pay(&mut world, "alder", "birch"), Err(CommandError::BankInReview));
     assert_eq!(pay(&mut world, "birch", "alder"), Err(CommandError::RecipientFrozen));
-    world.edit("alder", id, Edit::Reduce(1)).unwrap();
+    world.write("alder", Action::Edit(id, Edit::Reduce(1))).unwrap();
 
     rejoin(&mut world, "alder");
     assert_eq!(draw(&world, id), Ok(()));
@@ -127,6 +127,82 @@ fn a_thief_who_acts_first_gains_nothing_and_does_not_keep_the_bank_out() {
     assert_eq!(draw(&world, id), Err(Reason::AllocationRevoked));
     let offer = world.offer(1, None);
     as_token(&mut world, "alder", real, offer).unwrap();
+}
+
+#[test]
+fn a_revived_token_takes_nothing_back_before_or_after_the_ledger_reopens() {
+    let mut world = deployment();
+    let (id, alder, real) = (world.live(10, None), world.bank("alder"), token_hash("real"));
+    let before = world.allocation(id);
+    begin(&mut world, 1);
+    world.write("alder", Action::Edit(id, Edit::Reduce(3))).unwrap();
+    world.write("birch", Action::Edit(id, Edit::WithdrawAcceptance)).unwrap();
+    reopen(&mut world);
+    let revocation = world.command("alder", Action::Edit(id, Edit::Revoke));
+    world.try_write(revocation.clone());
+    world.write("alder", Action::Rejoin).unwrap();
+    assert_eq!((world.allocation(id), draw(&world, id)), (before, Err(Reason::BankFrozen)));
+
+    let asked = world.write("operator", Action::RotateToken(Party::Bank(alder), real));
+    approve(&mut world, asked);
+    as_token(&mut world, "alder", real, Action::Rejoin).unwrap();
+    assert_eq!(world.allocation(id), before);
+    // The dropped edit has not spent its command ID.
+    world.try_write(Write { token_hash: real, ..revocation });
+    assert_eq!(world.allocation(id).state(), State::Revoked);
+}
+
+#[test]
+fn a_banks_own_edits_apply_once_when_its_token_is_vouched_for_in_any_way() {
+    for way in 0..3 {
+        let mut world = deployment();
+        let ([reduced, revoked], alder) =
+            ([(); 2].map(|()| world.live(10, None)), world.bank("alder"));
+        begin(&mut world, 1);
+        let reduction = world.command("alder", Action::Edit(reduced, Edit::Reduce(6)));
+        let held = world.try_write(reduction.clone());
+        assert!(matches!(held, Written::Applied(Ok(Done::Held(_)))), "{held:?}");
+        assert_eq!(world.try_write(reduction.clone()), held);
+        let other = Write { action: Action::Edit(revoked, Edit::Revoke), ..reduction.clone() };
+        assert_eq!(world.try_write(other), Written::Applied(Err(CommandError::CommandIdReused)));
+        let too_much = world.write("alder", Action::Edit(reduced, Edit::Reduce(5)));
+        assert_eq!(too_much, Err(CommandError::AllocationInsufficient { reducible: 4 }));
+        world.write("alder", Action::Edit(revoked, Edit::Revoke)).unwrap();
+        // The bank was redoing this one, and had one more.
+        carry_over(&mut world, vec![Restriction::Edit(reduced, Edit::Reduce(4))]);
+        world.reload();
+
+        let new = NewToken { hash: token_hash("new") };
+        let asked = match way {
+            0 => world.write("alder", Action::Rejoin),
+            1 => world.write("alder", Action::RotateOwnToken(new.into())),
+            _ => world
+                .write("operator", Action::RotateToken(Party::Bank(alder), reduction.token_hash)),
+        };
+        world.freeze("alder", true);
+        approve(&mut world, asked);
+        assert_eq!(world.allocation(reduced).amount, 4);
+        assert_eq!(world.allocation(revoked).state(), State::Revoked);
+        assert_eq!(world.try_write(reduction), Written::Repeated);
+    }
+}
+
+#[test]
+fn held_edits_are_bounded_and_one_that_finds_no_room_can_be_sent_again() {
+    let mut world = deployment();
+    let (id, alder) = (world.live(10_000, None), world.bank("alder"));
+    begin(&mut world, 1);
+    let reduce = |count| {
+        let write = world.command("alder", Action::Edit(id, Edit::Reduce(1)));
+        let is_held = matches!(world.try_write(write.clone()), Written::Applied(Ok(_)));
+        (!is_held).then_some((count, write))
+    };
+    let (count, refused) = (0..5_000).find_map(reduce).unwrap();
+    let asked =
+        world.write("operator", Action::RotateToken(Party::Bank(alder), refused.token_hash));
+    approve(&mut world, asked);
+    world.try_write(refused);
+    assert_eq!((count, world.allocation(id).amount), (4_096, 10_000 - 4_097));
 }
 
 #[test]

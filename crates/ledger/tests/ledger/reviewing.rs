@@ -136,10 +136,8 @@ async fn a_bank_can_take_back_its_consent_and_its_token_but_give_nothing() {
         assert_eq!(attempt(&group, bank, method, terms).await, outcome, "{method}");
     }
     for _copy in 0..2 {
-        assert_eq!(
-            group.read("alder", "revokeAllocation", revoke.clone()).await["state"],
-            "revoked"
-        );
+        let held = group.read("alder", "revokeAllocation", revoke.clone()).await;
+        assert_eq!((&held["state"], &held["awaitsApprover"]), (&json!("live"), &json!(true)));
     }
     let new = json!({ "tokenHash": token_hash("new") });
     let request = group.write("alder", "rotateOwnToken", new).await;
@@ -149,6 +147,7 @@ async fn a_bank_can_take_back_its_consent_and_its_token_but_give_nothing() {
         assert_eq!(attempt(&group, token, "transfer", &transfer).await, "unauthenticated");
     }
     group.write("approver", "approve", json!({ "id": request["id"] })).await;
+    assert_eq!(group.read("new", "revokeAllocation", revoke).await["state"], "revoked");
     assert_eq!(attempt(&group, "new", "transfer", &transfer).await, "bank_frozen");
     let request = group.write("birch", "rejoin", json!({})).await;
     group.write("approver", "approve", json!({ "id": request["id"] })).await;

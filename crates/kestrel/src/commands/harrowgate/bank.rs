@@ -328,6 +328,12 @@ impl Target {
             let read = session.read(getter, json!({ "id": self.id })).await;
             reply = read.context("the edit was taken, but waiting for it failed")?;
         }
+        if reply["awaitsApprover"] == true {
+            anstream::eprintln!(
+                "This edit applies when the approver vouches for this token, so run `kestrel bank \
+                 rejoin` after your last one. Nothing can be drawn until then."
+            );
+        }
         if reply["state"] == "claimed" {
             bail!(
                 "the deposit was claimed before it could be cancelled, so its cash has not come back"
