@@ -22,6 +22,6 @@ A restore needed no change: it lists both stores, takes pieces that overlap, and
 **A bug in the fix.** A model that tested it rebooted every host on a disk from within such an outage. The leader looked for lost entries only in the first store, so the chain went on with no review, and the stores then held two histories under one name.
 Each leader now compares the second store's last piece with its Raft log before it sends anything there, and closes for review if the group has lost that piece's entries.
 
-**What is left.** The same model showed that a ledger which is forced while the first store is away sends the second nothing, since its new history has no snapshot there, and `kestrel status` names only the first store. The stand-in would have to store a snapshot too.
+**What is left.** The same model showed that a ledger which is forced while the first store is away sends the second nothing, since its new history has no snapshot there, and `kestrel status` names only the first store. [It now stores a snapshot too](a-forced-ledger-sent-the-second-store-nothing.md).
 
 **Tests.** `a_restore_has_what_came_while_only_the_second_store_was_there` and `the_second_store_alone_shows_a_ledger_that_it_is_on_old_disks`.

@@ -113,7 +113,7 @@ async fn stand_in(
 ) {
     let Some(second) = archive.second() else { return };
     let sent = tokio::sync::Mutex::new((Tail::new(second.clone()), None));
-    let store = || async {
+    let store = |_| async {
         let (tail, stored) = &mut *sent.lock().await;
         let (lineage, applied) = (Lineage::of(replica), replica.applied().borrow().index);
         let Some(Segments { mut progress, .. }) = state(replica).await else { return Ok(()) };

@@ -91,15 +91,18 @@ impl Watch {
     }
 
     /// Has `store` give the second store the group's newest data, in each round in which the first is
-    /// behind. [`copy_pieces`](crate::copy_pieces) has nothing to copy then.
+    /// behind. [`copy_pieces`](crate::copy_pieces) has nothing to copy then. `store` is told whether the
+    /// round is the first of an outage.
     pub async fn stand_in<Round: Future<Output = anyhow::Result<()>>>(
         &self,
-        store: impl Fn() -> Round,
+        store: impl Fn(bool) -> Round,
     ) -> ! {
+        let mut was_behind = false;
         loop {
             let next = Instant::now() + PIECE_INTERVAL;
             let is_behind = self.found.borrow().current_at.elapsed() > STAND_IN_AFTER;
-            let stored = if is_behind { store().await } else { Ok(()) };
+            let stored = if is_behind { store(!was_behind).await } else { Ok(()) };
+            was_behind = is_behind;
             self.copy_problem("newest data", crate::problem(stored));
             tokio::time::sleep_until(next).await;
         }

@@ -145,7 +145,11 @@ impl Snapshot {
         failure: Arc<OnceLock<Error>>,
     ) -> Result<impl Read + use<>, Error> {
         let mut skipped = LABEL_BYTES;
-        let parts = archive.read_parts(&self.name).await?;
+        // The second store has its own snapshots of the time when the first was away.
+        let parts = match (archive.read_parts(&self.name).await, archive.second()) {
+            (Err(lost), Some(second)) if lost.is_loss() => second.read_parts(&self.name).await?,
+            (parts, _) => parts?,
+        };
         let parts =
             parts.map_err(move |error| io::Error::other(failure.get_or_init(|| error).clone()));
         let parts =

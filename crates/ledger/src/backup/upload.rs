@@ -20,7 +20,7 @@ use kestrel_retention::{
     problem, while_leading,
 };
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
@@ -60,16 +60,17 @@ pub(crate) async fn keep_current(node: &Node, replica: &Replica<Ledger>, archive
         BackingUp { archive, epochs, replica, origin, watch, shared, log_reach, rounds };
     let fill_second = || async {
         let Some(second) = both.second() else { return };
+        let led_from = backing_up.replica.applied().borrow().index;
         // This leader's own pieces would hide the last ones that are there.
         while backing_up.compare_with(second).await.is_err() {
             sleep(PIECE_INTERVAL).await;
         }
         let copy = keep_copies((both, origin), &backing_up.replica, &backing_up.watch);
-        tokio::join!(copy, backing_up.stand_in(second));
+        tokio::join!(copy, backing_up.stand_in(second, led_from));
     };
     tokio::select! {
         never = while_leading(&backing_up.replica, fill_second) => never,
-        never = backing_up.upload() => never,
+        never = backing_up.upload(both.second()) => never,
         never = backing_up.check() => never,
         never = while_leading(&backing_up.replica, || backing_up.keep_manifests()) => never,
         never = backing_up.witness_log(node) => never,
@@ -129,14 +130,14 @@ impl Stored {
     async fn find(
         archive: &Archive,
         replica: &Replica<Ledger>,
-        lineage: Lineage,
+        (lineage, start): (Lineage, Option<u64>),
     ) -> anyhow::Result<Option<Self>> {
         let history = History::read(archive, lineage).await?;
         let last_piece = history.as_ref().map(|it| it.last_index);
         let newest = history.and_then(|it| it.snapshots.into_iter().next());
         let applied = || replica.applied().borrow().index;
         let Some(Snapshot { bytes, label, .. }) = newest else {
-            return Self::before_any_snapshot(archive, replica, lineage, last_piece)
+            return Self::before_any_snapshot(archive, replica, (lineage, start), last_piece)
                 .await
                 .map(Some);
         };
@@ -184,14 +185,14 @@ impl Stored {
     async fn before_any_snapshot(
         archive: &Archive,
         replica: &Replica<Ledger>,
-        lineage: Lineage,
+        (lineage, start): (Lineage, Option<u64>),
         last_piece: Option<u64>,
     ) -> anyhow::Result<Self> {
         let applied = || replica.applied().borrow().index;
         announce(archive, lineage).await?;
         let last = match last_piece {
             Some(last) => last,
-            None => agree_on_start(archive, lineage, applied()).await?,
+            None => agree_on_start(archive, lineage, start.unwrap_or_else(applied)).await?,
         };
         replica.barrier().await?;
         anyhow::ensure!(replica.status().borrow().leading, "another replica leads now");
@@ -211,13 +212,21 @@ impl BackingUp {
         self.replica.status().borrow().leading
     }
 
-    async fn upload(&self) -> ! {
-        let (mut stored, mut is_retry) = (None, false);
+    async fn upload(&self, second: Option<&Archive>) -> ! {
+        let (mut stored, mut is_retry, mut compared_in) = (None, false, None);
         loop {
             if !self.is_leading() {
                 (stored, *self.shared.lock()) = Default::default();
                 kestrel_net::next_tick(LEADER_POLL).await;
                 continue;
+            }
+            // On old disks, its pieces would overlap lost ones that only the second store has.
+            let term = Some(self.replica.status().borrow().term);
+            if let Some(second) = second.filter(|_| compared_in != term)
+                && self.replica.barrier().await.is_ok()
+            {
+                timeout(PIECE_INTERVAL, self.compare_with(second)).await.ok();
+                compared_in = term;
             }
             let (began, number) = (Instant::now(), self.rounds.begin());
             let mut round = self.round(&mut stored, is_retry).await;
@@ -269,25 +278,17 @@ impl BackingUp {
         Ok(self.replica.propose(Command::HeadLost(since).into()).await.map(drop)?)
     }
 
-    /// While the first store is behind, the second gets the entries that follow its last piece.
-    async fn stand_in(&self, second: &Archive) {
-        let replica = &self.replica;
-        let store = || async {
-            let (lineage, applied) = (lineage_of(replica), replica.applied().borrow().index);
-            let head = Commit::from(&replica.read(|ledger, _| ledger.heartbeat()));
-            let newest = Piece::newest(second, lineage, applied).await?;
-            let in_first = self.shared.lock().restorable.filter(|(of, _)| *of == lineage);
-            let ends = [newest.last().map(|piece| piece.last), in_first.map(|(_, last)| last)];
-            // With neither, no store has a snapshot that the entries could follow.
-            let Some(mut last) = ends.into_iter().flatten().max() else { return Ok(()) };
-            while last < applied {
-                let entries = replica.entries_after(last, PIECE_BYTES).await;
-                let entries = entries.context("it is further behind than the Raft log reaches")?;
-                if lineage_of(replica) != lineage {
-                    break;
-                }
-                let reach = (self.log_reach.last_word(), head);
-                last = Piece::store(second, lineage, entries, reach).await?.last;
+    /// While the first store is behind, the second gets all that it would: the entries, and a snapshot if
+    /// none there leads to them. This leader has the entries from `led_from` on.
+    async fn stand_in(&self, second: &Archive, led_from: u64) {
+        let stored = &tokio::sync::Mutex::new(None);
+        let store = |is_new_outage| async move {
+            let stored = &mut *stored.lock().await;
+            // The copies have gone on since the last one.
+            stored.take_if(|_| is_new_outage);
+            if let Some(stored) = self.store_entries(second, stored, Some(led_from)).await? {
+                // No run is made while the first store is away.
+                self.keep_snapshot(second, stored, None).await?;
             }
             Ok(())
         };
@@ -342,48 +343,74 @@ impl BackingUp {
     }
 
     async fn round(&self, stored: &mut Option<Stored>, is_retry: bool) -> anyhow::Result<()> {
-        let Self { archive, replica, origin, shared, .. } = self;
-        let lineage = lineage_of(replica);
+        if is_retry {
+            self.archive.probe().await?;
+        }
+        let Some(stored) = self.store_entries(&self.archive, stored, None).await? else {
+            return Ok(());
+        };
+        if std::mem::take(&mut self.shared.lock().is_broken) {
+            stored.snapshot_bytes = None;
+        }
+        self.keep_snapshot(&self.archive, stored, self.replica.cold().settled()).await
+    }
+
+    /// Gives one store the entries that it lacks, unless another lineage begins. If it has none of this
+    /// lineage, they begin at `start`, or else now.
+    async fn store_entries<'a>(
+        &self,
+        archive: &Archive,
+        stored: &'a mut Option<Stored>,
+        start: Option<u64>,
+    ) -> anyhow::Result<Option<&'a mut Stored>> {
+        let (replica, lineage) = (&self.replica, lineage_of(&self.replica));
         let found = match stored.take().filter(|it| it.lineage == lineage) {
             Some(known) => Some(known),
-            None => Stored::find(archive, replica, lineage).await?,
+            None => Stored::find(archive, replica, (lineage, start)).await?,
         };
         let applied = replica.applied().borrow().index;
         let heartbeat = replica.read(|ledger, _| ledger.heartbeat());
         // What was found, and those entries, are of two lineages if another has begun meanwhile.
         if lineage_of(replica) != lineage {
-            return Ok(());
+            return Ok(None);
         }
-        let Some(found) = found else { return self.admit_loss(heartbeat.recovery()).await };
+        let Some(found) = found else {
+            return self.admit_loss(heartbeat.recovery()).await.map(|()| None);
+        };
         let stored = stored.insert(found);
-        if std::mem::take(&mut shared.lock().is_broken) {
-            stored.snapshot_bytes = None;
-        }
-        if is_retry {
-            archive.probe().await?;
-        }
         while stored.last < applied {
             match replica.entries_after(stored.last, PIECE_BYTES).await {
+                Some(_) if lineage_of(replica) != lineage => return Ok(None),
                 Some(entries) => {
                     let reach = (self.log_reach.last_word(), Commit::from(&heartbeat));
                     let piece = Piece::store(archive, lineage, entries, reach).await?;
                     (stored.last, stored.entry_bytes) =
                         (piece.last, stored.entry_bytes + piece.bytes.max(LEAST_PIECE_BYTES));
                 }
-                // The archive was away for longer than the Raft log reaches back.
+                // The store was away for longer than the Raft log reaches back.
                 None => *stored = Stored::uncovered(lineage, applied),
             }
         }
+        Ok(Some(stored))
+    }
+
+    /// Begins a snapshot if one is due, and notes one that has ended.
+    async fn keep_snapshot(
+        &self,
+        archive: &Archive,
+        stored: &mut Stored,
+        runs: Option<Vec<Run>>,
+    ) -> anyhow::Result<()> {
         if let Some(task) = stored.snapshotting.take_if(|task| task.is_finished()) {
             // A failure may leave an older snapshot, but one that is too far back.
             stored.snapshot_bytes = None;
             stored.snapshot_bytes = Some(task.await??.bytes);
         }
-        let runs = replica.cold().settled();
         if stored.needs_snapshot(runs.as_ref()) {
             stored.runs = runs.unwrap_or_default();
-            let task = tokio::spawn(Snapshot::store(archive.clone(), replica.clone(), *origin));
-            (stored.snapshotting, stored.entry_bytes) = (Some(AbortOnDropHandle::new(task)), 0);
+            let storing = Snapshot::store(archive.clone(), self.replica.clone(), self.origin);
+            let task = AbortOnDropHandle::new(tokio::spawn(storing));
+            (stored.snapshotting, stored.entry_bytes) = (Some(task), 0);
         }
         Ok(())
     }

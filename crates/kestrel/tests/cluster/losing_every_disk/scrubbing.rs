@@ -242,3 +242,44 @@ async fn a_restore_has_what_came_while_only_the_second_store_was_there() {
     bring_back(&mut net, &[]).await;
     assert!(is_final(&net, paid).await, "the payment is lost");
 }
+
+#[tokio::test]
+async fn a_restore_has_a_ledger_that_was_forced_while_only_the_second_store_was_there() {
+    let second = tempfile::tempdir().unwrap();
+    let flag = format!("--second-archive={}", second.path().display());
+    let mut net = start_small(&["--logs", "1", &flag]).await;
+    let copies = |part: &str| {
+        let names = files_under(second.path()).into_iter().map(|it| it.display().to_string());
+        names.filter(|it| it.contains(part) && !it.contains('#')).count()
+    };
+    let until = async |part, wanted| {
+        eventually(part, async || (copies(part) >= wanted).then_some(())).await;
+    };
+    until("/ledger/snapshots/", 1).await;
+    until_archived(&net).await;
+
+    let [archive, away] = ["archive", "away"].map(|it| net.home().join(".kestrel").join(it));
+    net.kill("ledger-1").await;
+    fs::rename(&archive, &away).unwrap();
+    let (config, snapshots) =
+        (net.node("ledger-1").config.to_str().unwrap(), copies("/snapshots/"));
+    net.force(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
+    net.restart_as_the_chain("ledger-1").await;
+    let reopen = ["operator", "reopen", "--accept-lost-refusals", "--without-archive"];
+    net.run(&reopen).await.succeeded();
+    let paid = pay(&net.client, DEV_KEYS[0], Address::repeat_byte(1)).await;
+    until("/snapshots/", snapshots + 1).await;
+    until("/ledger/entries/", copies("/ledger/entries/") + 3).await;
+    until("/log/tail/", copies("/log/tail/") + 2).await;
+    destroy(&mut net).await;
+    fs::rename(away, archive).unwrap();
+    // Only the first store has epochs, so none says that the forced history is the chain.
+    let snapshots = files_under(second.path())
+        .into_iter()
+        .filter(|it| it.parent().unwrap().ends_with("snapshots"));
+    let newest = snapshots.max().unwrap().file_name().unwrap().display().to_string();
+    let history = newest.split('_').next().unwrap();
+    super::restore(&net, "ledger-1").await.failed_naming(&["--history", history]);
+    bring_back(&mut net, &["--history", history]).await;
+    assert!(is_final(&net, paid).await, "the payment is lost");
+}
