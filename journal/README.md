@@ -275,7 +275,6 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | [a-quick-devnet](a-quick-devnet.md) | Run the real roles with 20 ms blocks, and let the log rest while nothing is open. |  |
 | [a-recovery-refuses-what-it-cannot-prove](a-recovery-refuses-what-it-cannot-prove.md) | Ending a review expires every old record, but for an unbroken run of blocks that are proved to have been final. It is built for chains with deadlines, and the remaining steps are listed. |  |
 | [a-report-could-hide-a-refusal](a-report-could-hide-a-refusal.md) | Reports of refusals only add, and only Harrowgate's own record rules a block out. Only the operator can say where a lost history ended, and a review searches the first store when the second is gone. |  |
-| [a-revived-token-can-still-revoke](a-revived-token-can-still-revoke.md) | After a restore, a bank's replaced token can revoke its allocations for good. This stays open, and the entry lists the remedies and what each would break. |  |
 | [a-second-officer](a-second-officer.md) | An approver from genesis agrees to each pay-in and pay-out, and the audit reads all statements up to one moment. | Its lost token, and upgraded chains: [appointing-an-officer](appointing-an-officer.md) |
 | [a-second-store](a-second-store.md) | Decay is bounded by the age of the oldest check, and mended from a second store. |  |
 | [amounts-that-iso-cannot-write](amounts-that-iso-cannot-write.md) | Genesis can refuse fine amounts. Elsewhere camt fails, or on request books the steps between rounded balances. |  |
@@ -291,6 +290,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | [draining](draining.md) | On SIGTERM each role hands over through the mechanism that already replaces it when it fails, and one command says when the next host may go. |  |
 | [drills-and-old-copies](drills-and-old-copies.md) | A drill is a reserved generation, and `--not-before` allows no slack. |  |
 | [each-bank-rejoins](each-bank-rejoins.md) | After a restore, the review goes on for each party until it has acted, and `reopen` freezes the banks that have not. |  |
+| [edits-wait-for-the-approver](edits-wait-for-the-approver.md) | After a recovery, a bank's revocations are held, and apply only if the approver vouches for the token that made them. |  |
 | [epochs](epochs.md) | The archive records each restore and forced recovery as an epoch, and a command stops only the epochs that it names. |  |
 | [init-holds-no-secret](init-holds-no-secret.md) | `init` takes only hashes and public keys, version 6 ends first keys, and nothing is served below version 5. |  |
 | [keys-after-a-restore](keys-after-a-restore.md) | `reopen` replaces the secrets that cost nothing to replace, and waits for each other key that the archive or a verifier shows to have changed. |  |
@@ -300,6 +300,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | [naming-what-an-epoch-replaces](naming-what-an-epoch-replaces.md) | `--replace` is optional, and a claim without it stops nobody. | That the flag is optional: [woken-hosts-still-served](bugs/woken-hosts-still-served.md) |
 | [object-store-audit](object-store-audit.md) | An object is missing, damaged or unreadable, or the store is away; no failure is an empty folder. |  |
 | [old-ids-in-runs](old-ids-in-runs.md) | Rows that only grow move to immutable runs, which are archived once, and which a replica uses before it has fetched them. |  |
+| [one-owner-for-a-lease](one-owner-for-a-lease.md) | A group that cannot show that it is the one which last held the lease bids for it, and waits 25 s for a running owner to answer. |  |
 | [one-way-to-recover](one-way-to-recover.md) | A restore and a forced recovery follow one rule. |  |
 | [output-that-nobody-reads](output-that-nobody-reads.md) | A node never waits for its output to be read. It drops the oldest lines, since the newest say why it stopped. |  |
 | [rebuilding-a-lost-part](rebuilding-a-lost-part.md) | An rpc node makes the same bytes again, and leaves its catalog alone. |  |
@@ -377,6 +378,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A drill, or a restore that was given up, took over the archive](bugs/a-drill-took-over-the-archive.md)
 - [A dry run, or a start that failed, converted an earlier release's folder](bugs/a-dry-run-converted-the-folder.md)
 - [A final call at the end of a restored log expired](bugs/a-final-call-at-the-end-of-a-restored-log-expired.md)
+- [A forced ledger sent the second store nothing](bugs/a-forced-ledger-sent-the-second-store-nothing.md)
 - [After a forced recovery of the log, a block was dated ahead](bugs/a-forced-log-dated-a-block-ahead.md)
 - [A forced log let an expired payment run](bugs/a-forced-log-let-an-expired-payment-run.md)
 - [A forced log was paired with blocks of the records that it had lost](bugs/a-forced-log-was-paired-with-the-old-ledger.md)
@@ -411,12 +413,14 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A reverted withdrawal settled after a restore](bugs/a-revert-succeeded-after-a-restore.md)
 - [A review read the place that the archive had left](bugs/a-review-read-the-place-that-the-archive-had-left.md)
 - [A review skipped pieces that it could not read](bugs/a-review-skipped-unreadable-pieces.md)
+- [A revived token revoked for good](bugs/a-revived-token-revoked-for-good.md)
 - [An old `bootstrap.json` started the chain from genesis again](bugs/a-second-genesis.md)
 - [A second recovery spared payments that had never been final](bugs/a-second-recovery-spared-new-payments.md)
 - [With no archive, a second restore forgot the refusals](bugs/a-second-restore-forgot-refusals.md) (overturned by: Its search: [recording-refusals-at-the-seal](recording-refusals-at-the-seal.md))
 - [A trial of a forced recovery took the chain's place once it was reopened](bugs/a-trial-recovery-took-the-chains-place.md)
 - [A woken leader stopped the recovered group](bugs/a-woken-leader-stopped-the-recovered-group.md)
 - [An earlier order to force a recovery could overwrite the later one's survivor](bugs/an-earlier-order-beat-a-later-one.md) (overturned by: The fix: [one-way-to-recover](one-way-to-recover.md))
+- [An earlier release's stray epoch became a store](bugs/an-earlier-releases-stray-epoch-became-a-store.md)
 - [An early search refused calls that were final](bugs/an-early-search-refused-final-calls.md)
 - [An error showed anybody the archive's path](bugs/an-error-showed-the-archives-path.md)
 - [An expiry was shown before any store had it](bugs/an-expiry-was-shown-before-any-store-had-it.md)
@@ -435,6 +439,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [Disks that were brought back after a forced recovery overwrote themselves](bugs/brought-back-disks-were-overwritten.md)
 - [A block committed over records that a forced recovery had lost](bugs/commit-over-lost-records.md)
 - [Consent skipped the wait for a node that was starting](bugs/consent-skipped-the-wait-for-a-starting-node.md)
+- [Copies of the folders served beside the chain](bugs/copies-served-beside-the-chain.md)
 - [Finds in traces, stops and damaged marks](bugs/finds-in-traces-drains-and-marks.md)
 - [Followers deleted the last copy of the state](bugs/followers-deleted-the-last-copy.md)
 - [A restore lost acknowledged sends that followers had seen](bugs/followers-did-not-witness-the-log.md)
@@ -444,8 +449,9 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [After going back to 0.2.0, that release could not restore from the archive](bugs/going-back-broke-the-old-restore.md)
 - [A `reopen` that was held up skipped the next review](bugs/held-up-reopen.md)
 - [A forced recovery of the log got an honest builder barred](bugs/honest-builder-barred.md)
-- [Nothing noticed a cluster that ran on copied folders](bugs/nothing-noticed-a-copied-cluster.md)
+- [Nothing noticed a cluster that ran on copied folders](bugs/nothing-noticed-a-copied-cluster.md) (overturned by: [one-owner-for-a-lease](one-owner-for-a-lease.md))
 - [A restore lost a minute of accepted transactions, and said nothing](bugs/nothing-witnessed-the-log.md)
+- [Old disks hid the lost reductions](bugs/old-disks-hid-the-lost-reductions.md)
 - [Harrowgate went on from old disks although a follower could prove the loss](bugs/old-disks-with-a-witness.md)
 - [Old folders that merely ran again took the chain's place](bugs/old-folders-took-the-chains-place.md)
 - [Frozen hosts woke as a second chain](bugs/old-hosts-woke-as-a-second-chain.md) (overturned by: [the lease](a-lease-from-the-archive.md), which replaces this guard)
@@ -567,6 +573,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A locked bucket ran out of versions](bugs/a-locked-bucket-ran-out-of-versions.md)
 - [A write made the archive's folder again while its volume was away](bugs/a-missing-archive-folder-was-made-again.md)
 - [A move waited too long for a dead place, and too little for a busy one](bugs/a-move-and-a-failing-place.md)
+- [A move and its cancel both succeeded](bugs/a-move-and-its-cancel-both-succeeded.md)
 - [A removed ledger went on getting entries, and an expired certificate opened connections](bugs/a-removed-node-went-on-getting-entries.md)
 - [A restart hid from an rpc node what the archive had lost](bugs/a-restart-hid-what-the-archive-had-lost.md)
 - [A token's end was acknowledged before the archive had it](bugs/a-rotation-was-acknowledged-before-its-upload.md) (overturned by: [each-bank-rejoins](each-bank-rejoins.md), which ends what stayed open)

@@ -44,7 +44,7 @@ It deletes `is_blank`, `Book::has_settled`, `Book::has_any_claim` and the check 
 
 ## What is left
 
-- Replicas of earlier releases write epochs astray, and this release takes those for a store's. A model that tested this change showed it: one unmount of 5 s under 0.5.0 left an epoch under the mount point, and the next unmount, after the upgrade, gave two chains (2 of 2).
+- Replicas of earlier releases write epochs astray, and this release takes those for a store's. A model that tested this change showed it: one unmount of 5 s under 0.5.0 left an epoch under the mount point, and the next unmount, after the upgrade, gave two chains (2 of 2). [That is fixed](bugs/an-earlier-releases-stray-epoch-became-a-store.md).
 - Uploads still go to an empty place, while `kestrel status` fails. The leaders store the pieces again once the real store is back. To hold every put back would take a listing for each.
 - A copy of a store has its ID. The manual says to delete `epochs/` from one that is retired.
 - A chain's first second store is whichever place a replica finds first, even an unmounted folder.
@@ -58,6 +58,6 @@ In the seeded search a task used to keep the store that it began with. Each call
 The search's first failure, at seed 610, was no bug. A replica had taken its bare folder for the chain's first second store, and a later takeover rightly refused to go on without it. The search's operator now names that place as gone.
 
 `tests/planted-bugs/epochs` has eight new bugs. The search catches five of them within its 1,500 seeds. It misses the two in how replicas give IDs, which the test above catches, and a look from before a pause, which has a test of its own.
-It does not empty the real store, and its chains never start in a store from before IDs.
+A store that it loses for good may also be emptied in place. Its chains never start in a store from before IDs.
 
 On real processes, the script that first showed the bug swapped the folder 580 times, and nothing landed in its `epochs/`.

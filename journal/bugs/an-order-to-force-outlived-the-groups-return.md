@@ -19,8 +19,12 @@ The advice that is given while the others are merely silent now says what it giv
 | Have the replica rejoin by itself | It could make a majority with the other one, and lose the history that the operator chose. |
 | **End it at any replica with data** | **Kept.** It needs no clock, and the stored order only gets a time that every release takes for too old. |
 
-**What is left.** The group may return and stop again while the ordered replica is stopped too. Nothing that runs then knows of it, so an operator who empties the others within the hour still undoes those blocks. `tests/known-issues` shows that.
+**The second half.** The group may return and stop again while the ordered replica is stopped too, so that nothing which runs knows of it. The archive does: the command has reserved an epoch there, and the group needs a lease to go on.
+So a group that takes its lease after a stop first stores `called-off-GROUP-NUMBER` for each such epoch, and the ordered replica looks for that before it starts. Old hosts that never stopped store nothing, since the operator meant to replace those.
+Comparing the archive's end with its end at the order would have let such hosts block every recovery, and the followers know of blocks but not of banks' commands.
+
+**What is left.** With no first store at the order, or at the forced start, nothing shows the return. The forced group then serves only once the operator has extended or confirmed its lease, or that store is back.
 
 **Cost.** An operator who starts the chosen replica beside one that has not been emptied has to give the order again.
 
-**Test.** `an_order_ends_for_good_once_another_replica_runs_with_its_data`, in `crates/raft`.
+**Tests.** `an_order_ends_for_good_once_another_replica_runs_with_its_data`, in `crates/raft`, and `an_order_to_force_ends_although_the_group_went_on_only_while_its_replica_was_stopped`.

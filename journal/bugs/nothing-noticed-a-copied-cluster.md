@@ -1,6 +1,7 @@
 # Nothing noticed a cluster that ran on copied folders
 
 - **Topic:** Restores and recoveries
+- **Overturned by:** [one-owner-for-a-lease](../one-owner-for-a-lease.md)
 
 **Found by** a model that tried suspected holes on real processes.
 

@@ -13,13 +13,13 @@ import { ask, kill, ready, signal, startChain, wallet, wipe, withdrawing } from 
 import { knownIssues, need } from "./expected.ts";
 
 knownIssues("recovery", {
-  async "copies of every host's folders do not serve beside the chain"(t) {
+  async "copies of the folders do not serve beside originals that reach no store"(t) {
     const chain = await startChain(t, { ledgers: "3" });
     const originals = chain.cluster.nodes;
     signal(originals, "SIGSTOP");
     const [from, to] = [join(chain.dir, "nodes"), join(chain.dir, "copies")];
     cpSync(from, to, { recursive: true, filter: (path) => !statSync(path).isSocket() });
-    // The copies share the archive, and have other ports in place of other hosts.
+    // Only the copies will reach the archive. They have other ports in place of other hosts.
     const ADDRESS = /127\.0\.0\.1:\d+/g;
     const topology = readFileSync(join(chain.dir, "topology.json"), "utf8");
     const texts = [topology, ...originals.map((node) => readFileSync(node.config, "utf8"))];
@@ -29,14 +29,16 @@ knownIssues("recovery", {
     const move = (text: string) =>
       text
         .replaceAll(from, to)
+        .replaceAll(join(chain.dir, "archive"), join(chain.dir, "away"))
         .replaceAll("topology.json", "moved.json")
         .replace(ADDRESS, (address) => moved.get(address)!);
     writeFileSync(join(chain.dir, "moved.json"), move(topology));
     const copy: Cluster = JSON.parse(move(JSON.stringify(chain.cluster)));
     copy.nodes.forEach((node, i) => writeFileSync(node.config, move(texts[i + 1])));
+    chain.unmountArchive();
+    signal(originals, "SIGCONT");
     chain.start(copy.nodes);
     await ready(copy.nodes);
-    signal(originals, "SIGCONT");
 
     const acknowledges = async ({ ledger, banks }: Cluster, side: number) => {
       const transfer = { commandId: `side-${side}`, recipient: "bank-02", amount: "0x1" };
@@ -47,25 +49,6 @@ knownIssues("recovery", {
     };
     const sides = await Promise.all([chain.cluster, copy].map(acknowledges));
     assert.ok(!sides.every(Boolean), "both the originals and the copies acknowledged a transfer");
-  },
-
-  async "an order to force ends although the group ran only while its replica was stopped"(t) {
-    const chain = await startChain(t, { ledgers: "3" });
-    const [chosen, ...others] = chain.nodes("ledger");
-    await chain.pay(wallet(0));
-    await kill([chosen, ...others]);
-    const force = ["--replace", "1", "--old-hosts-off", "--config", chosen.config, "--force"];
-    await chain.kestrel("replica", "recover", ...force);
-    chain.start(others);
-    await ready(others);
-    const { blockNumber } = await chain.pay(wallet(1));
-    await kill(others);
-    wipe(others);
-    chain.start([chosen, ...others]);
-    const followers = chain.nodes("rpc", "builder", "verifier");
-    const isUndone = () => followers.some((node) => existsSync(join(node.dataDir, "alarm.json")));
-    for (let second = 0; second < 30 && !isUndone(); second++) await sleep(1000);
-    assert.ok(!isUndone(), `the order undid the final block ${Number(blockNumber)}`);
   },
 
   async "reopen names the last block that it knows of before it takes the operator's word"(t) {
@@ -102,23 +85,6 @@ knownIssues("recovery", {
     await chain.reopen();
     const { status, reason } = await chain.status(hash, /finalized|refused/);
     assert.equal(status, "finalized", `it is now refused with ${reason}`);
-  },
-
-  async "a token that was replaced revokes nothing after a restore"(t) {
-    const chain = await startChain(t);
-    const [id, [{ token }]] = [await chain.allocate("5"), chain.cluster.banks];
-    await chain.backUp();
-    chain.unmountArchive();
-    // This applies, and then fails for want of the archive.
-    const file = join(chain.dir, "new.token");
-    await chain.command("bank", "--as=bank-01", "rotate-token", "--new-token-file", file);
-    need((await chain.harrowgate(token, "revokeAllocation", { id })).error, "a dead token");
-    await kill(chain.nodes("ledger", "log"));
-    chain.mountArchive();
-    await chain.restore();
-    await chain.harrowgate(token, "revokeAllocation", { id });
-    const { state } = await chain.operator("getAllocation", { id });
-    assert.equal(state, "live", `the allocation is ${state}`);
   },
 
   async "stock viem does not call a payment that a restore lost a success"(t) {

@@ -5,7 +5,8 @@
 //! disk is overwritten, and of two orders neither prevails. A replica that waits has changed nothing.
 //!
 //! The operator gave up what the others held at the time. One that runs with its data may have taken more
-//! since, so the first sight of that ends the order for good.
+//! since, so the first sight of that ends the order for good. This replica may be stopped at that time, so
+//! a group that goes on also [says so](called_off) in the archive.
 
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use kestrel_net::{CallError, kernels_boot_id, unix_ms};
 use kestrel_node::Node;
 use kestrel_protocol::{Role, call};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Fatal, clock::uptime_ms, evidence::DiskState, forced, store::folder::Folder,
@@ -25,6 +26,8 @@ use crate::{
 /// An order that was forgotten must not take effect when the other disks are lost, weeks later.
 const LIFETIME_MS: u64 = 60 * 60_000;
 const ASK_INTERVAL: Duration = Duration::from_millis(50);
+/// An archive that takes longer counts as away. The forced group then gets no lease without the operator.
+const ARCHIVE_WAIT: Duration = Duration::from_secs(10);
 /// A wait that is shorter than this is not logged.
 const REPORT_AFTER: Duration = Duration::from_secs(2);
 
@@ -99,12 +102,46 @@ pub struct Founders {
 /// Waits until an order that was given then may be carried out. The recovery's number is then beyond
 /// any in sight.
 pub async fn until_due(node: &Node, folder: &Folder, given: Moment) -> Result<Founders, Fatal> {
-    until_the_others_are_empty(node, folder, given).await?;
-    let witnessed_s = witness::ask(node).await;
-    // That may have taken long.
-    let founders = until_the_others_are_empty(node, folder, given).await?;
+    let founders = async {
+        until_the_others_are_empty(node, folder, given).await?;
+        let witnessed_s = witness::ask(node).await;
+        if is_called_off(node).await? {
+            return Ok(None);
+        }
+        // That may have taken long.
+        Ok::<_, Fatal>(Some((until_the_others_are_empty(node, folder, given).await?, witnessed_s)))
+    };
+    let founders = tokio::select! {
+        founders = founders => founders?,
+        watched = until_called_off(node) => watched.map(|()| None)?,
+    };
+    let Some((founders, witnessed_s)) = founders else {
+        folder.set_order(Some(Order::Given(Moment::VOID)))?;
+        return stay_stopped(node).await;
+    };
     forced::outnumber(&node.data_dir, witnessed_s.max(forced::unix_s(founders.term)))?;
     Ok(founders)
+}
+
+/// The object under the archive's `epochs/` which shows that the group has gone on since the order for
+/// the recovery with this number.
+pub fn called_off(role: Role, forced_s: u64) -> String {
+    format!("called-off-{role}-{forced_s}")
+}
+
+async fn is_called_off(node: &Node) -> Result<bool, Fatal> {
+    let (number, archive) = (forced::last_recovery(&node.data_dir)?, node.open_archive());
+    let (Some(number), Ok(Some(chain))) = (number, archive) else { return Ok(false) };
+    let (epochs, name) = (chain.first().part("epochs"), called_off(node.role, number));
+    Ok(matches!(timeout(ARCHIVE_WAIT, epochs.find(&name)).await, Ok(Ok(Some(_)))))
+}
+
+/// It keeps the status from asking for the others' folders in vain.
+async fn until_called_off(node: &Node) -> Result<(), Fatal> {
+    while !is_called_off(node).await? {
+        sleep(REPORT_AFTER).await;
+    }
+    Ok(())
 }
 
 async fn until_the_others_are_empty(
@@ -151,9 +188,13 @@ async fn until_the_others_are_empty(
         }
         sleep(ASK_INTERVAL).await;
     }
+    stay_stopped(node).await
+}
+
+async fn stay_stopped(node: &Node) -> Result<Founders, Fatal> {
     let awaited = format!(
         "you to call that off, since another replica has run with its own data, and may hold later \
-         final blocks. Start {} on an empty folder, and leave the others' in place. If you do mean to \
+         final blocks. Start {} on an empty folder, and the others on their own. If you do mean to \
          give theirs up, stop them all and give the order again",
         node.name
     );

@@ -34,7 +34,6 @@ mod suspects;
 mod tail;
 #[cfg(test)]
 mod tests;
-mod twins;
 mod watch;
 
 pub use archived::{Archived, find_damage, newest_before};

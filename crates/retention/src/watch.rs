@@ -14,8 +14,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::RESTORE_LOSS;
-use crate::{Lineage, epochs::Timeline, sharing::Sharing, twins::Lookout};
+use crate::{RESTORE_LOSS, sharing::Sharing};
 
 /// How often a leader stores what its group has gained.
 pub const PIECE_INTERVAL: Duration = Duration::from_secs(2);
@@ -25,9 +24,6 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const SHARING_INTERVAL: Duration = Duration::from_secs(10);
 /// How long a node that does not answer keeps a new leader's status pending.
 const SHARING_WAIT: Duration = Duration::from_secs(5);
-
-const TWIN: &str = "another cluster runs on copies of its folders, so TWO CHAINS may be serving. Power \
-    off the one that is not the chain, and then run `kestrel bootstrap --replace` on the other";
 
 /// What a leader's uploads and checks have found.
 #[derive(Default)]
@@ -47,7 +43,6 @@ struct Found {
     upload: Option<String>,
     check: Option<String>,
     manifest: Option<String>,
-    has_twin: bool,
     /// Why each kind of object is not being copied to the second store.
     copies: BTreeMap<&'static str, Option<String>>,
 }
@@ -60,7 +55,6 @@ impl Default for Found {
             upload: None,
             check: None,
             manifest: None,
-            has_twin: false,
             copies: BTreeMap::new(),
         }
     }
@@ -112,7 +106,6 @@ impl Watch {
     pub async fn run<M: Machine>(&self, node: &Node, replica: &Replica<M>) -> ! {
         tokio::select! {
             never = self.report(node, replica) => never,
-            never = self.look_for_a_twin(node, replica) => never,
             never = self.check_sharing(node, replica), if node.role == Role::Log => never,
         }
     }
@@ -128,21 +121,6 @@ impl Watch {
                     round.await;
                 }
                 rest(replica, SHARING_INTERVAL).await;
-            }
-        })
-        .await
-    }
-
-    async fn look_for_a_twin<M: Machine>(&self, node: &Node, replica: &Replica<M>) -> ! {
-        in_each_term(replica, |_| async {
-            let Some(chain) = node.open_archive().ok().flatten() else { return };
-            let own = Timeline { role: node.role, lineage: Lineage::of(replica) };
-            let (chain, mut lookout) = (chain.first().apart(), Lookout::new(own));
-            loop {
-                // The uploads report an archive that is away.
-                lookout.look(&chain).await.ok();
-                self.found.send_modify(|found| found.has_twin = lookout.sees_a_twin());
-                rest(replica, PIECE_INTERVAL).await;
             }
         })
         .await
@@ -172,9 +150,7 @@ impl Watch {
             node.health.set_age("archiveLagMs", Some(found.current_at.elapsed()));
             let behind = Some(found.current_at.elapsed()).filter(|it| *it > RESTORE_LOSS);
             let behind = behind.map(|it| format!("it is {} s behind", it.as_secs()));
-            let twin = found.has_twin.then(|| TWIN.to_owned());
-            let problem =
-                twin.or(found.upload).or(found.check).or(behind).or(found.manifest).or(unshared);
+            let problem = found.upload.or(found.check).or(behind).or(found.manifest).or(unshared);
             let problem = problem
                 .map(|why| format!("the {} cannot be restored from the archive: {why}", node.role));
             failing.set(u8::from(problem.is_some()));

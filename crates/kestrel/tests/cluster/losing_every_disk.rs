@@ -3,6 +3,7 @@
 mod amended;
 mod choosing;
 pub mod converting;
+mod copies;
 mod drawing;
 mod last_copies;
 mod late_epochs;

@@ -25,6 +25,7 @@ pub use crate::{
     clock::{confirm_time, confirm_time_by},
     forced::{last_recovery, number_recovery},
     identity::{Bootstrap, Identify},
+    order::called_off,
     quorum::mark::{erase_mark, mark_path},
     witness::witnessed_recovery,
 };

@@ -8,7 +8,10 @@ use kestrel_node::{Alarm, Node};
 use kestrel_protocol::{Role, call};
 use kestrel_raft::{Machine, Replica};
 use serde::{Deserialize, Serialize};
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, sleep_until},
+};
 
 use super::{
     ClaimError, Extents, Own, Past, Reach, Reaches, Timeline, epochs_archive,
@@ -80,7 +83,7 @@ async fn look_while_leading<M: Machine, Reading: Future<Output = Result<Extents,
         if std::mem::replace(&mut term, now) != now {
             report = Report::default();
         }
-        let own = read_own();
+        let (own, had_lease) = (read_own(), replica.may_serve());
         led.send_replace(Some(own.timeline));
         match tenure.look(store, &own, extents(), rand::random()).await {
             Ok(standing @ (Standing::Chain(number) | Standing::Contested(number))) => {
@@ -113,7 +116,14 @@ async fn look_while_leading<M: Machine, Reading: Future<Output = Result<Extents,
         }
         report.publish(node);
         node.health.set(PENDING, ());
-        sleep(LOOK_INTERVAL).await;
+        // What kept the lease from it may have failed this look too.
+        let next = Instant::now() + LOOK_INTERVAL;
+        while !had_lease && !replica.may_serve() && Instant::now() < next {
+            sleep(RETRY_PAUSE).await;
+        }
+        if had_lease {
+            sleep_until(next).await;
+        }
     }
 }
 

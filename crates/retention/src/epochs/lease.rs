@@ -17,6 +17,7 @@
 //! | `book` | the objects, whose names say all |
 //! | `holding` | looking at one store, and how long a replica may serve after its looks |
 //! | `takeover` | claiming, waiting and granting, and the operator's words that shorten this |
+//! | `owner` | which cluster holds a history's lease, if copies of its folders run |
 //! | `keeper` | a replica's loops and calls |
 //! | `report` | what it tells the operator |
 //! | `extension` | the record of an operator's extension |
@@ -28,6 +29,7 @@ mod book;
 mod extension;
 pub(super) mod holding;
 mod keeper;
+mod owner;
 mod report;
 pub(super) mod takeover;
 

@@ -11,8 +11,8 @@
 //! | `store-ID.taken` | The place that also has `store-ID` is the chain's. |
 //! | `second-ID`, in the first store | That place is, or is about to be, the second store. |
 //!
-//! Only an operator's command gives an empty first store an ID. A replica gives one to a store
-//! that an earlier release has filled, and to the one second store that the first ever names by itself.
+//! Only an operator's command gives an empty first store an ID. A replica gives one to the store
+//! that an earlier release has filled, once, and to the one second store that the first ever names by itself.
 
 use std::collections::BTreeSet;
 
@@ -59,7 +59,7 @@ pub(super) fn has_id(names: &Names) -> bool {
 
 /// Lists the first store, and fails if it may be the wrong place.
 pub async fn list_if_own(store: &impl Store) -> Result<BTreeSet<String>, Error> {
-    let names = Some(list(Side::First, store).await?).filter(has_id);
+    let names = Some(store.names().await?).filter(has_id);
     names.ok_or_else(|| Error::Unavailable("it has no record of this chain's epochs".into()))
 }
 
@@ -73,9 +73,15 @@ pub async fn give_id(store: &impl Store) -> Result<(), Error> {
     Ok(())
 }
 
-/// Lists a store, after giving it an ID if it was in use before stores had any. Drop that
-/// once such a store has to be upgraded through 0.6.0.
-pub(super) async fn list(side: Side, store: &impl Store) -> Result<Names, Error> {
+/// Whether [`adopt`] would give this place an ID.
+pub(super) async fn awaits_adoption(side: Side, store: &impl Store) -> Result<bool, Error> {
+    let names = store.names().await?;
+    Ok(!has_id(&names) && is_from_before_ids(side, store, &names).await?)
+}
+
+/// Gives a place an ID if it was in use before stores had any. The caller must know of no store with
+/// one at that address. Drop this once such a store has to be upgraded through 0.6.0.
+pub(super) async fn adopt(side: Side, store: &impl Store) -> Result<(), Error> {
     let mut names = store.names().await?;
     // One round offers an ID, and the next takes it if that has landed beside those objects.
     for _ in 0..2 {
@@ -87,7 +93,7 @@ pub(super) async fn list(side: Side, store: &impl Store) -> Result<Names, Error>
         store.put(name, Bytes::new()).await?;
         names = store.names().await?;
     }
-    Ok(names)
+    Ok(())
 }
 
 async fn is_from_before_ids(side: Side, store: &impl Store, names: &Names) -> Result<bool, Error> {

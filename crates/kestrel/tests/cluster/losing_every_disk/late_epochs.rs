@@ -1,6 +1,6 @@
-//! Histories that get their epochs late: copied folders, a new archive, and one that was away.
+//! Histories that get their epochs late: a new archive, and one that was away.
 
-use std::{fs, process::Command, time::Duration};
+use std::{fs, time::Duration};
 
 use alloy_primitives::Address;
 use kestrel::wallet::DEV_KEYS;
@@ -9,61 +9,13 @@ use kestrel_retention::epochs::date;
 use nix::sys::signal::Signal;
 use tokio::time::sleep;
 
-use super::{
-    bring_back, destroy, is_final, objects, restore_with, start_small, until_archived,
-    until_status_says,
-};
+use super::{bring_back, destroy, is_final, objects, restore_with, start_small, until_archived};
 use crate::harness::{Devnet, eventually, pay};
 
 const PAYEE: Address = Address::repeat_byte(1);
 
 async fn until_epochs_are_used(net: &Devnet, count: usize) {
     eventually("epochs", async || (objects(net, ".mark").len() >= count).then_some(())).await;
-}
-
-/// Stops a chain, and starts other hosts on copies of its folders.
-async fn start_on_copies() -> (Devnet, Devnet) {
-    let mut old = start_small(&["--logs", "1"]).await;
-    until_archived(&old).await;
-    old.stop().await;
-    let copy = "tar -C \"$0\" -c --exclude=archive --exclude='*.log' --exclude=cluster.json \
-        .kestrel | tar -x && ln -s \"$0\"/.kestrel/archive .kestrel";
-    let new = old
-        .start_beside(async |home| {
-            let mut shell = Command::new("sh");
-            let copied = shell.args(["-c", copy]).arg(old.home()).current_dir(home).status();
-            assert!(copied.unwrap().success());
-        })
-        .await;
-    (old, new)
-}
-
-#[tokio::test]
-async fn status_fails_for_as_long_as_a_log_runs_on_a_copy_of_its_folder() {
-    let (mut old, new) = start_on_copies().await;
-    until_status_says(&new, 0, "Epoch 1 in the archive").await;
-    old.restart("log-1");
-    for net in [&old, &new] {
-        until_status_says(net, 1, "another cluster runs on copies").await;
-    }
-    old.kill("log-1").await;
-    until_status_says(&new, 0, "Epoch 1 in the archive").await;
-}
-
-#[tokio::test]
-async fn declaring_the_chain_stops_a_log_that_runs_on_a_copy_of_its_folder() {
-    let (mut old, new) = start_on_copies().await;
-    let paid = pay(&new.client, DEV_KEYS[0], PAYEE).await;
-    until_archived(&new).await;
-    old.restart("log-1");
-    old.until_ready("log-1").await;
-
-    new.run(&["bootstrap", "--replace", "1"]).await.succeeded();
-    let alarm = async || old.client.node_status(old.node("log-1")).await?.alarm;
-    let alarm = eventually("the old log to stop", alarm).await.to_string();
-    assert!(alarm.contains("superseded") && alarm.contains("a copy"), "{alarm}");
-    assert!(is_final(&new, paid).await);
-    until_status_says(&new, 0, "Epoch 2 in the archive").await;
 }
 
 #[tokio::test]

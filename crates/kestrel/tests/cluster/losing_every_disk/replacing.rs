@@ -319,3 +319,32 @@ async fn a_front_that_keeps_its_folder_follows_a_restore_that_is_undone() {
     assert_eq!(front.details["generation"], 0);
     assert_eq!(outcome(&net.client, paid).await.status, "finalized");
 }
+
+#[tokio::test]
+async fn an_order_to_force_ends_although_the_group_went_on_only_while_its_replica_was_stopped() {
+    let mut net = Devnet::start(&[crate::following::ONE_OF_EACH, &["--logs", "1"]].concat()).await;
+    let [chosen, others @ ..] = ["ledger-1", "ledger-2", "ledger-3"];
+    for name in others.into_iter().chain([chosen]) {
+        net.kill(name).await;
+    }
+    let config = net.node(chosen).config.to_str().unwrap();
+    net.force(&["replica", "recover", "--config", config, "--force"]).await.succeeded();
+    others.into_iter().for_each(|name| net.restart(name));
+    pay(&net.client, DEV_KEYS[0], Address::repeat_byte(1)).await;
+
+    for name in others {
+        net.kill(name).await;
+    }
+    for name in others {
+        let folder = &net.node(name).data_dir;
+        fs::rename(folder, folder.with_extension("aside")).unwrap();
+        net.restart(name);
+    }
+    net.restart(chosen);
+    let has_ended = async || {
+        let status = net.client.node_status(net.node(chosen)).await?;
+        assert!(!status.ready, "the order has undone a final block");
+        status.details.get("waitingFor")?.as_str()?.contains("call that off").then_some(())
+    };
+    eventually("the order to end", has_ended).await;
+}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kestrel_archive::Error;
-use kestrel_raft::{Moment, Voters};
+use kestrel_raft::{Moment, Voters, admin::called_off};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -13,6 +13,7 @@ use super::{
 use crate::{
     Lineage,
     epochs::{
+        Cause, Epochs, Timeline,
         store::{self, Store},
         store_id::has_id,
         voters,
@@ -29,6 +30,11 @@ pub struct Finding {
     /// The longest lease that it renews, from the start of the look.
     pub granted: Option<Duration>,
     pub voters: Option<Voters>,
+    pub has_id: bool,
+    /// The objects that would end the orders to force this group, and that it lacks.
+    pub orders: Vec<String>,
+    /// [Another cluster](super::owner) with this history holds the lease.
+    pub is_beaten: bool,
     top: Option<Term>,
     is_replaced: bool,
 }
@@ -38,13 +44,21 @@ pub async fn look(store: &impl Store, own: Holder) -> Result<Finding, Error> {
     // is sure to be seen by whoever makes one.
     let (earlier, names) = (store.names().await?, store.names().await?);
     let [grants, claims] = [&earlier, &names].map(|it| Book::of(own.timeline.role, it));
-    let is_replaced = own.is_replaced(&store::read_listed(store, &names).await?);
+    let epochs = store::read_listed(store, &names).await?;
+    let is_replaced = own.is_replaced(&epochs);
     let top = claims.top();
     let is_chains = has_id(&earlier) && has_id(&names);
     let held = top.filter(|it| it.holder == own.ordered && is_chains && !is_replaced);
     let granted = grants.longest(|term| Some(term) == held);
     let voters = voters::latest(store, &names, own.as_ordered()).await?;
-    Ok(Finding { granted, voters, top, is_replaced })
+    let orders = orders(&epochs, own.timeline).filter(|it| !names.contains(it)).collect();
+    Ok(Finding { granted, voters, has_id: is_chains, orders, is_beaten: false, top, is_replaced })
+}
+
+fn orders(epochs: &Epochs, Timeline { role, lineage }: Timeline) -> impl Iterator<Item = String> {
+    let recoveries = epochs.all().filter(|it| it.cause == Cause::Recovery);
+    let numbers = recoveries.filter_map(move |it| Some(it.timeline(role)?.lineage.forced_s));
+    numbers.filter(move |it| *it > lineage.forced_s).map(move |it| called_off(role, it))
 }
 
 /// What is left of a lease and of its extension, from a moment before this was asked for.
@@ -117,11 +131,9 @@ impl Holding {
     }
 
     fn is_outbid(&self) -> bool {
-        self.findings
-            .iter()
-            .filter_map(|it| it.top)
-            .max()
-            .is_some_and(|it| it.holder != self.holder)
+        let top = self.findings.iter().filter_map(|it| it.top).max();
+        top.is_some_and(|it| it.holder != self.holder)
+            || self.findings.iter().any(|it| it.is_beaten)
     }
 
     /// Takes what another replica had left at some time after `asked`.
@@ -171,7 +183,7 @@ mod tests {
 
     use super::*;
     use crate::epochs::{
-        Timeline, give_id,
+        give_id,
         lease::book::{Kind, name},
     };
 

@@ -2,13 +2,16 @@
 //!
 //! Each store has a loop of its own, so one that hangs delays no renewal from the other.
 
+mod adopting;
 mod calls;
+mod owning;
 
 use std::{sync::Arc, time::Duration};
 
 pub use calls::{Confirm, FindStores, Unconfirmed, confirm_for_test, confirm_in};
 use futures::future::join_all;
 use kestrel_archive::{Archive, Error, Settings};
+use kestrel_net::blocking;
 use kestrel_node::Node;
 use kestrel_raft::{Machine, Moment, Permit, Replica};
 use parking_lot::Mutex;
@@ -17,6 +20,7 @@ use tokio::time::{Instant, sleep};
 use super::{
     Holder, Side,
     holding::{Holding, Left, look},
+    owner::{Memory, Stake, Standing, Tokens},
     report,
     takeover::{Claimant, Hindrance, Takeover},
 };
@@ -74,12 +78,32 @@ struct State {
     holding: Holding,
     looks: [Looks; 2],
     hindrance: Option<Hindrance>,
+    stakes: [Stake; 2],
+    standings: [Standing; 2],
 }
 
 impl State {
     fn new(holder: Holder, length: Duration) -> Self {
         let holding = Holding::new(holder.ordered, length, Moment::now());
-        Self { holder, holding, looks: Default::default(), hindrance: None }
+        let (looks, stakes, standings) = Default::default();
+        Self { holder, holding, looks, hindrance: None, stakes, standings }
+    }
+
+    fn forget_defeats(&mut self) {
+        for (stake, standing) in self.stakes.iter_mut().zip(&mut self.standings) {
+            if *standing == Standing::Beaten {
+                (*stake, *standing) = Default::default();
+            }
+        }
+    }
+
+    /// Why a store would not renew this cluster, though it renews its history.
+    fn doubt(&self) -> Option<Hindrance> {
+        let bidding = self.standings.iter().find_map(|it| match it {
+            Standing::Bidding(left) => Some(Hindrance::Bidding(*left)),
+            _ => None,
+        });
+        self.standings.contains(&Standing::Beaten).then_some(Hindrance::Beaten).or(bidding)
     }
 }
 
@@ -92,6 +116,9 @@ pub struct Keeper<M: Machine> {
     lending: Vec<(Side, Archive)>,
     length: Duration,
     state: Mutex<State>,
+    tokens: Mutex<Tokens>,
+    /// A turn, so that the last tokens to be kept are the newest.
+    remembering: tokio::sync::Mutex<()>,
 }
 
 impl<M: Machine> Keeper<M> {
@@ -102,6 +129,8 @@ impl<M: Machine> Keeper<M> {
     ) {
         let Some(length) = node.archive.as_ref().map(Settings::lease_length) else { return };
         let own = || Holder { ordered: Lineage::of(replica), timeline: timeline() };
+        let memory = Memory::of(&node.data_dir);
+        let tokens = Tokens::new(rand::random(), blocking(move || memory.recall()).await);
         let this = Arc::new(Self {
             node: node.clone(),
             replica: replica.clone(),
@@ -110,6 +139,8 @@ impl<M: Machine> Keeper<M> {
             lending: sides_for_a_lease(epochs, length),
             length,
             state: State::new(own(), length).into(),
+            tokens: tokens.into(),
+            remembering: Default::default(),
         });
         this.serve();
         loop {
@@ -153,7 +184,7 @@ impl<M: Machine> Keeper<M> {
     }
 
     fn interval(&self) -> Duration {
-        (self.length / RENEWALS_PER_LEASE).clamp(SHORTEST_INTERVAL, LONGEST_INTERVAL)
+        renewal_interval(self.length)
     }
 
     fn is_in_touch(&self) -> bool {
@@ -172,7 +203,10 @@ impl<M: Machine> Keeper<M> {
 
     /// What keeps a store from renewing the lease, if anything does.
     fn hindrance(&self) -> Option<Hindrance> {
-        let State { holding, looks, hindrance, .. } = &*self.state.lock();
+        let state @ State { holding, looks, hindrance, .. } = &*self.state.lock();
+        if let Some(doubt) = state.doubt() {
+            return Some(doubt);
+        }
         let mut sides = self.stores.iter().map(|(side, _)| *side);
         let is_away = |side| Some(Hindrance::Away(side, looks[side as usize].failure()?));
         let away = sides.clone().find_map(is_away);
@@ -217,10 +251,22 @@ impl<M: Machine> Keeper<M> {
 
     async fn renew_once(&self, side: Side, store: &Archive, own: Holder) -> Result<(), Error> {
         let began = Moment::now();
-        let finding = look(store, own).await.inspect_err(|_| self.update(|it| it.miss(side)))?;
+        let miss = |_: &Error| {
+            self.update(|it| it.miss(side));
+            let standing = &mut self.state.lock().standings[side as usize];
+            if *standing != Standing::Beaten {
+                *standing = Standing::Unsettled;
+            }
+        };
+        let mut finding = look(store, own).await.inspect_err(miss)?;
+        // An old image must hear of the later voters, whoever owns the lease.
+        finding.voters.iter().for_each(|voters| self.replica.hear_of(voters.clone()));
+        if finding.has_id {
+            self.note_store(side).await;
+        }
+        self.check_grant((side, store), own, &mut finding).await.inspect_err(miss)?;
         let unrecorded = (self.replica.voters())
             .filter(|it| finding.granted.is_some() && Some(it) > finding.voters.as_ref());
-        finding.voters.iter().for_each(|voters| self.replica.hear_of(voters.clone()));
         self.update(|holding| holding.hear(side, began, finding));
         match unrecorded.filter(|_| Lineage::of(&self.replica) == own.ordered) {
             Some(voters) => voters::record(store, own.as_ordered(), &voters).await,
@@ -240,6 +286,9 @@ impl<M: Machine> Keeper<M> {
                 (answering, is_due)
             };
             if is_due && self.is_in_touch() {
+                for (side, store) in &answering {
+                    self.adopt(*side, store).await;
+                }
                 let own = self.claimant();
                 let advanced = takeover.advance(answering, own, self.length, Moment::now).await;
                 self.state.lock().hindrance = advanced.err();
@@ -251,6 +300,10 @@ impl<M: Machine> Keeper<M> {
             }
         }
     }
+}
+
+fn renewal_interval(lease: Duration) -> Duration {
+    (lease / RENEWALS_PER_LEASE).clamp(SHORTEST_INTERVAL, LONGEST_INTERVAL)
 }
 
 /// A tenth of the time for which the work has failed.

@@ -59,10 +59,11 @@ pub fn publish(node: &Node, left: Left, hindrance: Option<&Hindrance>, logged: &
 fn need(hindrance: &Hindrance) -> Option<Need> {
     match hindrance {
         Hindrance::Away(..) => Some(Need::Archive),
-        Hindrance::Waiting(_) => Some(Need::Time),
+        Hindrance::Waiting(_) | Hindrance::Bidding(_) => Some(Need::Time),
         Hindrance::Replaced => None,
         Hindrance::Empty(_)
         | Hindrance::NotNamed
+        | Hindrance::Beaten
         | Hindrance::StoreUnclaimed
         | Hindrance::NothingToWaitOut => Some(Need::Operator),
     }
@@ -103,6 +104,15 @@ pub fn explain(hindrance: &Hindrance) -> String {
             "the old hosts' lease may last for {} more. Wait, or if they are all powered off, run \
              `{CONFIRM} --old-hosts-off`",
             shown(*left)
+        ),
+        Hindrance::Bidding(left) => format!(
+            "all its machines have rebooted or its folders have moved, so it waits {} more in case \
+             they are copies of a cluster that still runs",
+            shown(*left)
+        ),
+        Hindrance::Beaten => format!(
+            "another cluster runs on copies of its folders, or on their originals, and holds the \
+             lease. Power off the one that is not the chain. If this one is, then run `{CONFIRM}`"
         ),
     }
 }

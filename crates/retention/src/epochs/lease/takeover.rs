@@ -38,6 +38,10 @@ pub enum Hindrance {
     NothingToWaitOut,
     /// For so long, the old hosts may still hold their lease.
     Waiting(Duration),
+    /// For so long, another cluster with this history may say that it still runs.
+    Bidding(Duration),
+    /// Another cluster with this history holds the lease.
+    Beaten,
 }
 
 /// A history that wants a lease.
@@ -100,7 +104,7 @@ impl<'a, S: Store> Stores<'a, S> {
 
     async fn list_again(&mut self) {
         for it in std::mem::take(&mut self.listed) {
-            match store_id::list(it.side, it.store).await {
+            match it.store.names().await {
                 Ok(names) => self.listed.push(Listed { names, ..it }),
                 Err(error) => self.note(it.side, &error),
             }
@@ -287,6 +291,15 @@ pub async fn confirm<'a, S: Store + 'a>(
     Words { old_hosts_off, gone }: Words,
     elsewhere: &[Side],
 ) -> Result<bool, Hindrance> {
+    let stores = Vec::from_iter(stores);
+    for (side, store) in Vec::from_iter(stores.iter().filter(|it| !elsewhere.contains(&it.0))) {
+        let adopted = store_id::adopt(*side, *store).await;
+        if let Err(error) = adopted
+            && *side == deciding(gone)
+        {
+            return Err(Hindrance::Away(*side, error.to_string()));
+        }
+    }
     let mut stores = Stores::list(own.holder.timeline.role, stores).await;
     let is_empty = |it: &Listed<S>| !has_id(&it.names);
     stores.leave_out(|it| is_empty(it) && elsewhere.contains(&it.side), Hindrance::Empty);

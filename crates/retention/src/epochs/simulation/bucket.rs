@@ -54,6 +54,10 @@ impl Bucket {
         has_id(&self.listed())
     }
 
+    pub fn names_a_second(&self) -> bool {
+        self.listed().iter().any(|it| it.starts_with("second-"))
+    }
+
     pub fn has_lease(&self, group: Role) -> bool {
         last_lengths(&self.listed()).contains_key(&group)
     }

@@ -150,7 +150,7 @@ impl World {
     pub fn store_of(&self, host: usize, side: Side) -> Option<Mount> {
         let Host { mounts, knows_second, .. } = &self.hosts[host];
         let mut mount = mounts[side as usize].clone();
-        mount.real = self.real_store(side);
+        mount.real = self.real_store(side).or_else(|| self.leases.emptied.clone());
         (side == Side::First || *knows_second && self.second.is_some()).then_some(mount)
     }
 
@@ -296,6 +296,9 @@ pub async fn take_over(world: Shared, host: usize) -> Option<Duration> {
         Err(Hindrance::NothingToWaitOut) => "had nothing to wait out",
         Err(Hindrance::Empty(_)) => "left an empty store alone",
         Err(Hindrance::Away(..) | Hindrance::Replaced) => return None,
+        Err(Hindrance::Bidding(_) | Hindrance::Beaten) => {
+            unreachable!("only a renewal finds these")
+        }
     };
     world.note(outcome, (host, length));
     if let Err(Hindrance::Waiting(left)) = advanced { Some(left) } else { None }

@@ -90,6 +90,7 @@ fn is_second_store_bare(world: &World) -> bool {
     let taken =
         |side: Side| world.hosts.iter().filter(|it| it.mounts[side as usize].bare.has_id()).count();
     assert_eq!(taken(Side::First), 0, "a bare folder has become the first store");
+    assert!(world.leases.emptied.iter().all(|it| !it.has_id()), "an emptied store has an ID again");
     let seconds = taken(Side::Second) + world.second.iter().filter(|it| it.has_id()).count();
     assert!(seconds <= 1, "a bare folder has become a second store beside another");
     taken(Side::Second) == 1
@@ -173,6 +174,7 @@ fn every_seed_keeps_two_chains_from_serving_at_once() {
             "left an empty store alone",
             "had a store hang",
             "found a store empty",
+            "had a store emptied",
             "was asked for --old-hosts-off",
             "spared an empty place",
             "raced",

@@ -6,10 +6,11 @@ use std::{
 };
 
 use kestrel_protocol::Role;
-use rand::Rng;
+use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::{
     Shared,
+    bucket::Bucket,
     hosts::{Power, SIDES},
     mount::Link,
     world::World,
@@ -42,6 +43,8 @@ pub struct Leases {
     pub are_mounts_mended: bool,
     pub real_ms: u64,
     pub gone: Option<Side>,
+    /// What every host finds at that store's address, if it was emptied and did not just vanish.
+    pub emptied: Option<Bucket>,
     /// The deployment's `extension.json`.
     pub extensions_over_ms: u64,
     /// Every other history of these groups is kept off until these have their lease.
@@ -99,7 +102,13 @@ impl World {
         {
             store.0.lock().failure_rate = 1.0;
             self.leases.gone = Some(side);
-            self.note("lost a store for good", side);
+            let is_emptied =
+                self.rng.random() && store.has_id() && self.archive.bucket.names_a_second();
+            self.leases.emptied = is_emptied.then(|| Bucket::new(StdRng::from_rng(&mut self.rng)));
+            self.note(
+                if is_emptied { "had a store emptied" } else { "lost a store for good" },
+                side,
+            );
         }
     }
 

@@ -20,6 +20,7 @@ use crate::epochs::{
         takeover::{self, Hindrance, Takeover},
     },
     store::Store,
+    store_id::adopt,
 };
 
 const SIDES: [Side; 2] = [Side::First, Side::Second];
@@ -100,6 +101,9 @@ async fn run(own: Timeline, tenure: &mut Tenure, mounts: &[Mount; 2], length: Du
             }
         }
         let stores = SIDES.into_iter().zip(mounts);
+        for (side, mount) in stores.clone() {
+            _ = adopt(side, mount).await;
+        }
         _ = Takeover::default().advance(stores, serving(own), length, Moment::now).await;
     }
 }
@@ -242,6 +246,7 @@ async fn a_second_store_from_before_ids_gives_a_lease_and_can_be_taken_over_with
     let upgraded = async || before(Due::UpgradeWithLeases, old, &mut Tenure::default()).await;
     let [_, second] = upgraded().await;
     let alone = [(Side::Second, &second)];
+    adopt(Side::Second, &second).await.unwrap();
     _ = Takeover::default().advance(alone, serving(old), LENGTH, Moment::now).await;
     assert!(grants(&second, old).await);
 

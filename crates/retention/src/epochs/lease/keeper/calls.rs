@@ -15,14 +15,14 @@ use kestrel_raft::{Machine, Moment, Voters};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Keeper, TICK, retry_pause, sides};
+use super::{Keeper, TICK, adopting::HasSeenStore, retry_pause, sides};
 use crate::{
     Lineage,
     epochs::{
         lease::{
             Extension, Holder, Side, Words,
             holding::{Left, look},
-            report,
+            owner, report,
             takeover::{self, Claimant, Hindrance},
         },
         store::Store,
@@ -30,7 +30,7 @@ use crate::{
     },
 };
 
-const ASK_LIMIT: Duration = Duration::from_secs(5);
+pub(super) const ASK_LIMIT: Duration = Duration::from_secs(5);
 /// How long an operator's word waits for a store that does not answer.
 const STORE_WAIT: Duration = Duration::from_secs(10);
 
@@ -38,6 +38,9 @@ const STORE_WAIT: Duration = Duration::from_secs(10);
 #[derive(Clone, Serialize, Deserialize)]
 struct BorrowLease {
     holder: Holder,
+    /// Its cluster's. Earlier releases have none.
+    #[serde(default)]
+    tokens: Option<Vec<u64>>,
 }
 call!(BorrowLease => Loan, "/retention/BorrowLease", &[Role::Log, Role::Ledger]);
 
@@ -46,6 +49,9 @@ struct Loan {
     left: Left,
     /// The borrower may be an old image, from before its group grew.
     voters: Option<Voters>,
+    /// The lender's, if it is of the same group.
+    #[serde(default)]
+    tokens: Vec<u64>,
 }
 
 /// Asks a replica which of its two addresses may lead to a store of the chain's. Only an empty place does not.
@@ -135,25 +141,28 @@ impl<M: Machine> Keeper<M> {
     pub(super) async fn keep_borrowing(&self) {
         let (net, mut held) = (&self.node.net, Instant::now());
         loop {
-            if self.left().lease + 2 * self.interval() > self.length {
+            let is_in_doubt = self.state.lock().doubt().is_some();
+            if !is_in_doubt && self.left().lease + 2 * self.interval() > self.length {
                 kestrel_net::next_tick(TICK).await;
                 held = Instant::now();
                 continue;
             }
             sleep(retry_pause(held).max(TICK)).await;
-            let (call, asked) = (&BorrowLease { holder: self.holder() }, Moment::now());
+            let tokens = Some(self.tokens.lock().all());
+            let (call, asked) = (&BorrowLease { holder: self.holder(), tokens }, Moment::now());
             let (topology, loans) = (net.topology(), FuturesUnordered::new());
             for node in topology.of_role(Role::Log).chain(topology.of_role(Role::Ledger)) {
                 if node.name != net.name() {
                     let peer = net.peer(&node.name);
-                    loans.push(async move { peer.call(call, ASK_LIMIT).await });
+                    loans.push(async move { (&node.name, peer.call(call, ASK_LIMIT).await) });
                 }
             }
             // A silent replica must not hold up the next round for much of a short lease.
             let limit = sleep(ASK_LIMIT.min(self.length / 4));
             let mut loans = std::pin::pin!(loans.take_until(limit));
-            while let Some(loan) = loans.next().await {
-                let Ok(Loan { left, voters }) = loan else { continue };
+            while let Some((lender, loan)) = loans.next().await {
+                let Ok(Loan { left, voters, tokens }) = loan else { continue };
+                self.tokens.lock().hear(lender, tokens);
                 voters.into_iter().for_each(|voters| self.replica.hear_of(voters));
                 self.update(|holding| holding.borrow(asked, left));
             }
@@ -162,7 +171,12 @@ impl<M: Machine> Keeper<M> {
 
     pub(super) fn serve(self: &Arc<Self>) {
         let this = self.clone();
-        self.node.net.handle(move |_, BorrowLease { holder }| this.clone().lend(holder));
+        self.node.net.handle(move |_, call: BorrowLease| this.clone().lend(call));
+        let this = self.clone();
+        self.node.net.handle(move |_, HasSeenStore(side)| {
+            let this = this.clone();
+            async move { Ok(this.has_seen_store(side).await) }
+        });
         let this = self.clone();
         self.node.net.handle(move |_, call: Confirm| this.clone().confirm(call));
         let this = self.clone();
@@ -179,21 +193,18 @@ impl<M: Machine> Keeper<M> {
             .collect())
     }
 
-    async fn lend(self: Arc<Self>, to: Holder) -> Result<Loan, CallError> {
+    async fn lend(self: Arc<Self>, call: BorrowLease) -> Result<Loan, CallError> {
+        let BorrowLease { holder: to, tokens } = call;
         if to.timeline.role == self.node.role {
             let was_fellow = to == self.holder();
             let (left, voters) = (self.left().lent(self.is_in_touch()), self.replica.voters());
             let is_fellow = was_fellow && to.ordered == Lineage::of(&self.replica);
-            return is_fellow.then_some(Loan { left, voters }).ok_or_else(no_lease);
+            let tokens = self.tokens.lock().own();
+            return is_fellow.then_some(Loan { left, voters, tokens }).ok_or_else(no_lease);
         }
-        let looks = self.lending.iter().map(|(_, store)| {
-            look(store, to).map(|found| {
-                let found = found.map_err(|error| CallError::Unavailable(error.to_string()))?;
-                let left = Left { lease: found.granted.ok_or_else(no_lease)?, ..Left::default() };
-                Ok(Loan { left, voters: found.voters })
-            })
-        });
-        select_ok(looks.map(FutureExt::boxed)).await.map(|(loan, _)| loan)
+        let looks =
+            self.lending.iter().map(|(_, store)| look_for(store, to, tokens.as_deref()).boxed());
+        select_ok(Vec::from_iter(looks)).await.map(|(loan, _)| loan)
     }
 
     async fn confirm(self: Arc<Self>, call: Confirm) -> Result<Result<(), Unconfirmed>, CallError> {
@@ -227,7 +238,8 @@ impl<M: Machine> Keeper<M> {
             {
                 Err(Unconfirmed::OldHostsMayServe)
             }
-            confirmed => confirmed.map(drop),
+            // A cluster that was beaten bids again, and wins if the other has stopped.
+            confirmed => confirmed.map(|_| self.state.lock().forget_defeats()),
         }
     }
 
@@ -243,6 +255,19 @@ impl<M: Machine> Keeper<M> {
         self.update(|holding| holding.borrow(now, extension.left(now)));
         (!self.left().extension.is_zero()).then_some(()).ok_or(Unconfirmed::Replaced)
     }
+}
+
+/// Looks at a store for a replica of the other group.
+async fn look_for(store: &Archive, to: Holder, tokens: Option<&[u64]>) -> Result<Loan, CallError> {
+    let failed = |error: kestrel_archive::Error| CallError::Unavailable(error.to_string());
+    let found = look(store, to).await.map_err(failed)?;
+    let mut left = Left { lease: found.granted.ok_or_else(no_lease)?, ..Left::default() };
+    if let Some(tokens) = tokens
+        && !owner::admits(store, to.as_ordered(), tokens).await.map_err(failed)?
+    {
+        left = Left::default();
+    }
+    Ok(Loan { left, voters: found.voters, tokens: Vec::new() })
 }
 
 fn no_lease() -> CallError {

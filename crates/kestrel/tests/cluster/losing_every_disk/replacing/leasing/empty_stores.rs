@@ -1,5 +1,7 @@
 //! An empty place becomes a store only at an operator's word, whatever the order of the steps.
 
+use kestrel_net::checked;
+
 use super::*;
 use crate::archiving::files_under;
 
@@ -58,4 +60,34 @@ async fn a_confirmation_makes_no_store_of_one_hosts_unmounted_folder() {
         ran.stdout.find("other replicas find the chain's")
     };
     eventually("a refusal", is_refused).await;
+}
+
+/// One unmount under release 0.5.0 leaves an epoch in the mount point.
+#[tokio::test]
+async fn a_folder_that_an_earlier_release_wrote_to_does_not_become_a_store_after_the_upgrade() {
+    let mut net = start_small(&["--logs", "1", "--lease", "20s"]).await;
+    let (archive, epoch) = (net.home().join(".kestrel/archive"), objects(&net, ".mark").remove(0));
+    let mut fields: serde_json::Map<_, _> =
+        checked::decode(&fs::read(&epoch).unwrap()).unwrap().value;
+    fields.retain(|key, _| key != "needsId" && key != "checksum");
+    let bare = net.home().join("bare");
+    let stray = bare.join(epoch.strip_prefix(&archive).unwrap());
+    fs::create_dir_all(stray.parent().unwrap()).unwrap();
+    fs::write(stray, checked::encode(&fields)).unwrap();
+    net.stop().await;
+    fs::rename(&archive, net.home().join("volume")).unwrap();
+    fs::rename(bare, &archive).unwrap();
+
+    // The ledger stands for a replica with a new disk, which has only the other's word.
+    fs::remove_file(net.node("ledger-1").data_dir.join("first-store-seen")).ok();
+    for name in ["log-1", "ledger-1"] {
+        net.restart(name);
+        let refuses = async || {
+            assert_eq!(objects(&net, "/epochs/store-").pop(), None);
+            let problem =
+                net.client.node_status(net.node(name)).await?.details.remove("leaseProblem")?;
+            problem.as_str()?.contains("has no record of this chain").then_some(())
+        };
+        eventually(&format!("{name} to refuse the folder"), refuses).await;
+    }
 }
