@@ -13,4 +13,6 @@
 
 **Cost.** HAProxy waits for a request's body, up to 16 KiB, before it picks a node.
 
+This fix was [later replaced](a-watcher-lost-its-filter-in-a-rolling-restart.md).
+
 **Test.** "each poll of a filter reaches the node that has it" in `tests/proxy`.

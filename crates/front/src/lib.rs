@@ -14,4 +14,5 @@ mod stalls;
 mod waking;
 
 pub use front::{run, serve};
+pub use remote::Relay;
 pub use stalls::outlast_stalls;

@@ -5,6 +5,7 @@ mod generations;
 mod nodes;
 mod offers;
 mod reading;
+mod relay;
 mod session;
 mod shown;
 mod subscription;
@@ -45,6 +46,7 @@ use tokio::{
     time::{sleep, timeout, timeout_at},
 };
 
+pub use self::relay::Relay;
 use self::{
     gathered::GatheredReads,
     generations::Generations,

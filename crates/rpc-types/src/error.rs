@@ -168,6 +168,8 @@ pub enum Error {
          see kestrel_getRecovery, and read the logs again"
     )]
     UndoneFilter,
+    #[error("this filter lives at another rpc node, which does not answer; poll again")]
+    FilterIsAway,
     /// This node may lack a block that another has shown, or hold one that is undone.
     #[error("cannot tell: {0}")]
     Behind(&'static str),
@@ -214,7 +216,11 @@ impl Error {
             Self::NotFinal(_) => 4,
             Self::Simulation(flaw, _) => *flaw as i32,
             Self::Call(_) | Self::LegDenied(_) | Self::NoFilter => -32000,
-            Self::NotFound(_) | Self::NoBlock | Self::LostFilter | Self::UndoneFilter => -32001,
+            Self::NotFound(_)
+            | Self::NoBlock
+            | Self::LostFilter
+            | Self::UndoneFilter
+            | Self::FilterIsAway => -32001,
             Self::History(error) if error.is_local() => LOCAL_FAULT,
             Self::Behind(_) | Self::Crowded | Self::Unavailable(_) | Self::History(_) => {
                 UNAVAILABLE

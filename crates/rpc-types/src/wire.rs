@@ -48,7 +48,7 @@ pub struct FromFront {
     pub floor: Floor,
     pub items: Vec<Asked>,
 }
-call!(FromFront => ToFront, "/rpc/ServeFront", &[Role::Front]);
+call!(FromFront => ToFront, "/rpc/ServeFront", &[Role::Front, Role::Rpc]);
 
 #[derive(Serialize, Deserialize)]
 pub struct ToFront {

@@ -92,6 +92,7 @@ pub fn spawn(parts: &Parts, node: &Node) -> Local {
     Local {
         judge,
         reads,
+        relay: kestrel_front::Relay::new(node),
         parts: parts.clone(),
         barrier: barrier.clone(),
         head_check: head_check.clone(),
@@ -182,6 +183,8 @@ struct Shared {
     statuses: Arc<Statuses>,
     head_check: Arc<HeadCheck>,
     ledger: Group,
+    /// Block 0 itself may be only in the archive.
+    genesis: kestrel_protocol::BlockHash,
     filters: Filters,
     /// The memory of subscriptions and filters.
     subscriptions: Budget,
@@ -219,6 +222,7 @@ impl Shared {
             rounds,
             head_check,
             ledger: net.group(Role::Ledger),
+            genesis: node.genesis.hash,
             filters: Filters::new(node),
             subscriptions: jsonrpc::subscription_budget(settings),
             old_statuses: Budget::new(subscriptions::OLD_STATUSES),

@@ -12,10 +12,12 @@ use kestrel_admission::{
     ReadPoint, Request,
     jsonrpc::{Answer, Params, Push},
 };
+use kestrel_front::Relay;
 use kestrel_protocol::{Position, TxHash};
 use kestrel_rpc_types::{
     backend::{Answers, Backend, Counted, Unfinished},
     case::{Case, Step},
+    error::Error,
     limits::{CATCH_UP_TIME, FIND_TIME},
     status::Status,
 };
@@ -38,6 +40,7 @@ use crate::{
 pub struct Local {
     pub judge: Judge,
     pub reads: Reads,
+    pub relay: Arc<Relay>,
     pub parts: Parts,
     pub barrier: Arc<LogBarrier>,
     pub head_check: Arc<HeadCheck>,
@@ -50,11 +53,21 @@ impl Backend for Local {
         method: &str,
         calls: Vec<jsonrpsee::types::Params>,
     ) -> Answers {
-        self.reads.answer(request, method, calls)
+        let [call] = &calls[..] else { return self.reads.answer(request, method, calls) };
+        let Some(owner) = self.relay.owner(method, call) else {
+            return self.reads.answer(request, method, calls);
+        };
+        let (relay, request) = (self.relay.clone(), request.clone());
+        let (method, call) = (method.to_owned(), call.clone().into_owned());
+        Box::pin(async move {
+            let answer = relay.read(&request, &owner, &method, &call).await;
+            vec![answer.unwrap_or_else(|| Err(Error::FilterIsAway.into()))]
+        })
     }
 
     fn note_withheld(&self, poll: &Params) {
         self.reads.end_filter(poll);
+        self.relay.note_withheld(poll);
     }
 
     fn subscribe(

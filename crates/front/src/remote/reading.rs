@@ -97,29 +97,7 @@ impl Shared {
     ) -> Option<(Read, Arc<Session>)> {
         let shown = self.shown.head();
         let mut question = session.ask(request, topic).await;
-        let (answers, stale_head): (Read, _) = match question.next().await? {
-            Told::Read { answers, stale_head } => {
-                (answers.into_iter().map(|it| Ok(json_of(it?)?.into())).collect(), stale_head)
-            }
-            Told::LongGroup { stale_head } => {
-                let text = assemble_text(&mut question).await?;
-                let answers: Vec<Result<Json, Failure>> = serde_json::from_str(&text).ok()?;
-                (answers.into_iter().map(|it| Ok(it?.into())).collect(), stale_head)
-            }
-            Told::Long { is_failure: true, stale_head, .. } => {
-                let text = assemble(&mut question).await?;
-                (vec![Err(serde_json::from_str::<Failure>(text.get()).ok()?.into())], stale_head)
-            }
-            Told::Long { shared_id: None, stale_head, .. } => {
-                (vec![Ok(assemble(&mut question).await?.into())], stale_head)
-            }
-            Told::Long { shared_id: Some(id), stale_head, .. } => {
-                let fetch = assemble(&mut question).map(|json| json.map(Encoded::shared).ok_or(()));
-                let place = self.shared_results.place_of(id);
-                (vec![Ok(place.get_or_try_init(|| fetch).await.ok()?.clone())], stale_head)
-            }
-            _ => return None,
-        };
+        let (answers, stale_head) = take_answers(&mut question, &self.shared_results).await?;
         if let Some(head) = stale_head {
             request.mark_stale();
             if head < shown {
@@ -131,6 +109,36 @@ impl Shared {
         }
         Some((answers, session))
     }
+}
+
+/// With them comes the node's head, if they are stale.
+pub(super) async fn take_answers(
+    question: &mut Question,
+    shared_results: &SharedResults,
+) -> Option<(Read, Option<u64>)> {
+    Some(match question.next().await? {
+        Told::Read { answers, stale_head } => {
+            (answers.into_iter().map(|it| Ok(json_of(it?)?.into())).collect(), stale_head)
+        }
+        Told::LongGroup { stale_head } => {
+            let text = assemble_text(question).await?;
+            let answers: Vec<Result<Json, Failure>> = serde_json::from_str(&text).ok()?;
+            (answers.into_iter().map(|it| Ok(it?.into())).collect(), stale_head)
+        }
+        Told::Long { is_failure: true, stale_head, .. } => {
+            let text = assemble(question).await?;
+            (vec![Err(serde_json::from_str::<Failure>(text.get()).ok()?.into())], stale_head)
+        }
+        Told::Long { shared_id: None, stale_head, .. } => {
+            (vec![Ok(assemble(question).await?.into())], stale_head)
+        }
+        Told::Long { shared_id: Some(id), stale_head, .. } => {
+            let fetch = assemble(question).map(|json| json.map(Encoded::shared).ok_or(()));
+            let place = shared_results.place_of(id);
+            (vec![Ok(place.get_or_try_init(|| fetch).await.ok()?.clone())], stale_head)
+        }
+        _ => return None,
+    })
 }
 
 async fn assemble(question: &mut Question) -> Option<Json> {

@@ -16,7 +16,6 @@ use kestrel_access::Query;
 use kestrel_admission::{Client, Permit};
 use kestrel_net::Net;
 use kestrel_node::{Node, data_dir::DataIdentity};
-use kestrel_protocol::Role;
 use kestrel_rpc_types::{
     error::{Error, Result},
     filter_id as id,
@@ -213,14 +212,9 @@ impl Filters {
     }
 
     /// On [`Error::NoFilter`], viem installs another filter: after its last log, or else from its
-    /// `fromBlock`, or else at the head. So it gets that only if it would then miss nothing, and not
-    /// when a balancer has only sent one poll to another node. On any other error it polls on.
+    /// `fromBlock`, or else at the head. So it gets that only if it would then miss nothing. On any other
+    /// error it polls on.
     fn missing(&self, id: U128) -> Error {
-        let topology = self.net.topology();
-        let mut others = topology.of_role(Role::Rpc).filter(|node| node.name != self.net.name());
-        if others.any(|node| id::is_of(&node.name, id)) {
-            return Error::NotFound("this filter lives at another rpc node, so it was".into());
-        }
         let recovery = self.data.recovery();
         if self.replaceable.lock().get(&id) == Some(&recovery) {
             Error::NoFilter

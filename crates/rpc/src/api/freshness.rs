@@ -90,6 +90,7 @@ async fn check_head(api: Arc<Api>, _: Params) -> Result<Value> {
     Ok(json!({
         "stale": !is_current,
         "number": U64::from(api.blocks.head_number()),
+        "genesis": api.genesis,
         "generation": U64::from(api.sync.generation),
         "recovery": U64::from(recovery),
     }))

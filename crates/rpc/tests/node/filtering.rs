@@ -6,7 +6,7 @@ use alloy_primitives::B256;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use crate::world::{PAYEE, Rpc, World, alice, hex, request};
+use crate::world::{PAYEE, Rpc, World, alice, hex, request, until};
 
 /// Commits a block with one log. Alice's nonce is one less than its number.
 pub fn commit_log(world: &World, number: u64) {
@@ -92,11 +92,35 @@ async fn only_a_filters_own_node_says_that_it_is_gone() {
     let other = world.launch("rpc-2").await.ready().await;
     let filter = own.call("eth_newFilter", json!([{}])).await;
     commit_log(&world, 1);
+    own.stop().await;
     assert_eq!(other.error("eth_getFilterChanges", json!([filter])).await["code"], -32001);
+    let own = world.launch("rpc-1").await.ready().await;
     reach(&own, 1).await;
     assert_eq!(blocks_of_logs(&own, &filter).await, [hex(1)]);
     own.call("eth_uninstallFilter", json!([filter])).await;
     assert_eq!(own.error("eth_getFilterChanges", json!([filter])).await["code"], -32000);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn another_node_passes_a_poll_on_also_after_the_filters_own_has_restarted() {
+    let (world, mut own) = World::start().await;
+    let other = world.launch("rpc-2").await.ready().await;
+    let filter = own.call("eth_newFilter", json!([{}])).await;
+    let poll = async || other.try_call("eth_getFilterChanges", json!([filter])).await;
+    for number in 1..=2 {
+        commit_log(&world, number);
+        let logs = std::cell::RefCell::new(json!([]));
+        until(async || poll().await.is_ok_and(|it| it != json!([]) && logs.replace(it).is_array()))
+            .await;
+        assert_eq!(logs.borrow().as_array().unwrap().len(), 1);
+        assert_eq!(logs.borrow()[0]["blockNumber"], hex(number));
+        // This one follows the news that the last was delivered.
+        assert_eq!(poll().await, Ok(json!([])));
+        own.stop().await;
+        own = world.launch("rpc-1").await.ready().await;
+    }
+    other.wait_for("eth_uninstallFilter", json!([filter]), |it| *it == true).await;
+    assert_eq!(poll().await.unwrap_err()["code"], -32000);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

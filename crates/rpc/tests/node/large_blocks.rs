@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use crate::{
     holding::assert_waits,
-    world::{PAYEE, World, alice, bob, hex, request},
+    world::{PAYEE, Rpc, World, alice, bob, hex, request},
 };
 
 /// Makes about 40,000 empty logs, which are 15 MB of JSON.
@@ -88,17 +88,27 @@ async fn a_block_too_large_for_a_reply_gets_advice_that_works_and_no_filter_skip
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_filter_whose_changes_were_withheld_ends_rather_than_skips_them() {
     let (world, rpc) = World::start().await;
+    withhold_changes(&world, &rpc, &rpc).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_does_one_whose_poll_another_node_has_passed_on() {
+    let (world, own) = World::start().await;
+    withhold_changes(&world, &own, &world.launch("rpc-2").await.ready().await).await;
+}
+
+async fn withhold_changes(world: &World, own: &Rpc, rpc: &Rpc) {
     let mut polls = Vec::new();
     for id in 0..66 {
-        let filter = rpc.call("eth_newFilter", json!([{}])).await;
+        let filter = own.call("eth_newFilter", json!([{}])).await;
         polls.push(request(id, "eth_getFilterChanges", json!([filter])));
     }
     // PUSH3 0x100000 PUSH0 LOG0 makes 2 MiB of JSON, so a batch has room for 63 of them.
     let mut tx = testing::unsigned(0, TxKind::Create, 0, hex!("62100000 5f a0").to_vec());
     tx.gas_limit = testing::params().limits.tx_gas;
     world.stores().append(alice().sign(tx));
-    world.finalize(&rpc).await;
-    world.finalize(&rpc).await;
+    world.finalize(own).await;
+    world.finalize(own).await;
 
     let replies = rpc.post(json!(polls).to_string()).await;
     let mut withheld = 0;
