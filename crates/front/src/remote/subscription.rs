@@ -22,6 +22,7 @@ use kestrel_rpc_types::{
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tokio::time::sleep;
 
 use super::{
     Shared,
@@ -32,8 +33,13 @@ use super::{
 
 /// It says what it has taken whenever it has no more, or after this many messages.
 const TAKEN_AT_ONCE: usize = 256;
-/// One that fails again this soon after it was resumed, at the same block, would fail anywhere, and ends.
+/// One that fails again this soon after it was resumed, at the same block, is stuck.
 const SHORTEST_RUN: Duration = Duration::from_secs(1);
+/// The other nodes may be behind or full for a moment, above all when one has just failed. So one that is
+/// stuck ends only after this long, and after this many tries.
+const STUCK_TIME: Duration = Duration::from_secs(10);
+const STUCK_TRIES: u32 = 4;
+const TRY_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// No budget at the front counts the parameters, so longer ones are not kept for resuming.
 const KEPT_PARAMS_BYTES: usize = 4 << 10;
 const GONE: &str = "the rpc node behind this subscription has gone; subscribe again";
@@ -57,6 +63,13 @@ struct Subscription {
 struct PageEnd {
     end_cursor: String,
     through_block: U64,
+}
+
+/// A subscription that has left its node, and has not got going at another.
+struct Stuck {
+    block: u64,
+    since: Instant,
+    tries: u32,
 }
 
 /// Where a header, a block's outcomes or a log lies in the chain.
@@ -113,32 +126,48 @@ impl Subscription {
 
     /// Returns why it has ended.
     async fn run(mut self, mut question: Question, sink: Sink) -> String {
-        let mut last_failure = None::<(Instant, Option<u64>)>;
+        let mut stuck = None::<Stuck>;
         loop {
+            let resumed_at = Instant::now();
             let least = if self.is_to_statuses { Lag::BehindFront } else { Lag::BehindOthers };
             let (lagging, leaves_lag) = (
                 question.session.until_lagging(least),
                 self.is_to_statuses || self.is_to_transfers || self.first_block.is_some(),
             );
-            let (reason, has_failed) = tokio::select! {
+            let reason = tokio::select! {
                 biased;
-                () = lagging, if leaves_lag => (LAGS.into(), false),
-                reason = self.pass_on(question, &sink) => (reason, true),
+                () = lagging, if leaves_lag => LAGS.into(),
+                reason = self.pass_on(question, &sink) => reason,
             };
-            let block = self.last.map(|last| last.number.to()).max(self.first_block);
-            let has_run = !has_failed
-                || last_failure
-                    .replace((Instant::now(), block))
-                    .is_none_or(|(at, then)| then < block || at.elapsed() > SHORTEST_RUN);
-            if let Some(block) = block
-                && has_run
-                && let Ok((resumed, _)) = Box::pin(self.open(Some(block))).await
-                // A recovery may have undone blocks that it has given.
-                && self.shared.data.recovery() == self.recovery
-            {
-                question = resumed;
-            } else {
+            let Some(block) = self.last.map(|last| last.number.to()).max(self.first_block) else {
                 return reason;
+            };
+            stuck.take_if(|it| it.block < block || resumed_at.elapsed() > SHORTEST_RUN);
+            let stuck = stuck.get_or_insert(Stuck { block, since: Instant::now(), tries: 0 });
+            match Box::pin(self.resume(stuck)).await {
+                Some(resumed) => question = resumed,
+                None => return reason,
+            }
+        }
+    }
+
+    async fn resume(&self, stuck: &mut Stuck) -> Option<Question> {
+        loop {
+            if stuck.tries > 0 {
+                // A client of a front that reaches no node had better go elsewhere at once.
+                let is_cut_off = self.shared.nodes.read().all().next().is_none();
+                if is_cut_off || (stuck.tries >= STUCK_TRIES && stuck.since.elapsed() > STUCK_TIME)
+                {
+                    return None;
+                }
+                sleep(TRY_AGAIN_AFTER).await;
+            }
+            stuck.tries += 1;
+            let opened = self.open(Some(stuck.block)).await;
+            // A recovery may have undone blocks that it has given.
+            (self.shared.data.recovery() == self.recovery).then_some(())?;
+            if let Ok((question, _)) = opened {
+                return Some(question);
             }
         }
     }

@@ -67,6 +67,25 @@ async fn a_quiet_subscription_goes_on_without_the_blocks_that_it_has_passed() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_subscription_moves_to_a_node_that_turns_it_away_at_first() {
+    let (world, first) = World::start().await;
+    let front = world.front("front-1", 1).await;
+    let mut heads = front.subscribe("eth", json!(["newHeads"])).await;
+    let _second = add_second(&world, &front).await;
+    world.stores().feed_is_frozen_for = Some(kestrel_protocol::NodeTag::of("rpc-2"));
+    world.finalize(&first).await;
+    assert_eq!(heads.next().await["number"], hex(1));
+    until(async || front.detail("rpcNodes")["rpc-2"] == "stranded").await;
+
+    first.stop().await;
+    until(async || front.detail("rpcNodes").get("rpc-1").is_none()).await;
+    assert!(front.try_subscribe("eth", json!(["newHeads"])).await.is_none());
+    world.stores().feed_is_frozen_for = None;
+    world.finalize(&front).await;
+    assert_eq!(heads.next().await["number"], hex(2));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_socket_that_loses_its_subscription_first_answers_the_calls_that_it_has_taken() {
     let (world, rpc) = World::start().await;
     let (front, paid) = (world.front("front-1", 1).await, alice().pay(0, PAYEE, 1));
