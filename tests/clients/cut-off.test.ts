@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { FetchRequest, JsonRpcProvider, WebSocketProvider } from "ethers";
+import { FetchRequest, JsonRpcProvider, type TransactionReceipt, WebSocketProvider } from "ethers";
 import { eventually, post, request, startDevnet } from "../devnet.ts";
 import { clientsOf } from "./clients.ts";
 import { PAYEE } from "./fixtures.ts";
@@ -58,4 +58,22 @@ test("a poll that ethers makes at that node is repeated, so a balancer can give 
   await healthy.receipt(hash);
   assert.equal((await provider.getTransactionReceipt(hash))?.status, 1);
   assert.equal(urls.length, 1);
+});
+
+// ethers holds no promise for these calls, so an error in one would end this process.
+test("ethers outlives that node's lag on a WebSocket, and then hears of its receipt", async (t) => {
+  const { hash } = await healthy.ethers().sendTransaction({ to: PAYEE });
+  await healthy.receipt(hash);
+  const provider = new WebSocketProvider(net.wsUrl);
+  // `destroy` would reject the calls with which it unsubscribes.
+  t.after(() => provider.websocket.close());
+  await provider.getNetwork();
+  const receipt = new Promise<TransactionReceipt>((resolve) => provider.once(hash, resolve));
+  const head = provider.getBlockNumber();
+  for (const call of [request("eth_getTransactionReceipt", hash), request("eth_blockNumber")]) {
+    await eventually("a later call to fail", async () => (await post(net.url, call)).error);
+  }
+  await net.setFault("rpc-1");
+  assert.equal((await receipt).status, 1);
+  assert.ok((await head) >= (await receipt).blockNumber);
 });

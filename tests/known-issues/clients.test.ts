@@ -12,24 +12,6 @@ import { ask, kill, ready, startChain, wallet, withdrawing } from "./chain.ts";
 import { knownIssues, need } from "./expected.ts";
 
 knownIssues("clients", {
-  async "stock ethers outlives a failed poll on a WebSocket"(t) {
-    const chain = await startChain(t, { rpcs: "2" });
-    await kill(chain.nodes("prover"));
-    const hash = await chain.send(wallet(0));
-    await kill([...chain.nodes("ledger", "log"), chain.nodes("rpc")[1]]);
-    const program = `
-      import { WebSocketProvider } from "ethers";
-      const provider = new WebSocketProvider("${chain.wsUrl}");
-      await provider.on("error", () => {});
-      await provider.once("${hash}", () => {});
-      setTimeout(() => process.exit(0), 20_000);`;
-    const running = chain.run("node", "--input-type=module", "--eval", program);
-    const end = await running.catch((error: Error) => error);
-    if (!(end instanceof Error)) return;
-    need(end.message.includes("-32002"), `a failed poll, and not ${end.message}`);
-    assert.fail("an unhandled rejection ended its process");
-  },
-
   async "a viem watcher with no fromBlock goes on after its node's reboot"(t) {
     const chain = await startChain(t, { rpcs: "2" });
     const [allocation, rebooted] = [await chain.allocate("5"), chain.nodes("rpc")[1]];

@@ -90,6 +90,7 @@ fn methods(backend: Arc<dyn Backend>, holds: &Arc<Holds>, node: &Node) -> Method
     add_constants(&mut table, node.genesis.params.chain_id);
     add_beginnings(&mut table, &backend, &admission.newcomers);
     add_reads(&mut table, &backend, Waking::spawn(&node.net));
+    add_subscriptions(&mut table, &backend, holds);
     add_freshness(&mut table, &backend, &node.data);
     table.should_repeat = Some(should_repeat);
     if node.genesis.is_private() {
@@ -98,7 +99,7 @@ fn methods(backend: Arc<dyn Backend>, holds: &Arc<Holds>, node: &Node) -> Method
     let [receipts, transactions, polls] = [holds; 3].map(Arc::clone);
     table.add(RECEIPT, move |request, call| {
         let holds = receipts.clone();
-        async move { holds.receipt(&request, call).await }
+        async move { holds.until_told(&request, || holds.receipt(&request, call.clone())).await }
     });
     table.add(TRANSACTION, move |request, call| {
         let holds = transactions.clone();
@@ -108,7 +109,9 @@ fn methods(backend: Arc<dyn Backend>, holds: &Arc<Holds>, node: &Node) -> Method
         let (holds, backend, admission) = (polls.clone(), backend.clone(), admission.clone());
         async move {
             holds.pace_poll(&request).await;
-            block_number(backend, admission, request, call).await
+            let arrived = Instant::now();
+            let read = || block_number(&*backend, &admission, &request, call.clone(), arrived);
+            holds.until_told(&request, read).await
         }
     });
     table
@@ -146,10 +149,17 @@ fn add_reads(table: &mut Methods, backend: &Arc<dyn Backend>, waking: Waking) {
     // These answers are small, so a request's calls need not wait to see that its reply has room.
     table
         .add_grouped(STATUS, move |request, calls| statuses.read(&request, STATUS, calls.to_vec()));
+}
+
+fn add_subscriptions(table: &mut Methods, backend: &Arc<dyn Backend>, holds: &Arc<Holds>) {
     for names in SUBSCRIPTIONS {
-        let backend = backend.clone();
+        let (backend, holds) = (backend.clone(), holds.clone());
         table.add_subscription(names, move |request, params| {
-            backend.subscribe(&request, names.subscribe, params)
+            let (backend, holds) = (backend.clone(), holds.clone());
+            async move {
+                let open = || backend.subscribe(&request, names.subscribe, params.clone());
+                holds.until_told(&request, open).await
+            }
         });
     }
 }
@@ -179,15 +189,15 @@ fn add_freshness(table: &mut Methods, backend: &Arc<dyn Backend>, data: &DataIde
 }
 
 async fn block_number(
-    backend: Arc<dyn Backend>,
-    admission: Arc<Admission>,
-    request: Request,
+    backend: &dyn Backend,
+    admission: &Admission,
+    request: &Request,
     call: Params,
+    arrived: Instant,
 ) -> Answer<Encoded> {
-    let arrived = Instant::now();
-    match backend.read(&request, BLOCK_NUMBER, vec![call]).await.remove(0) {
+    match backend.read(request, BLOCK_NUMBER, vec![call]).await.remove(0) {
         Err(error) => answer(Ok(U64::from(
-            admission.senders_head.for_read(&request, arrived).await.ok_or(error)?,
+            admission.senders_head.for_read(request, arrived).await.ok_or(error)?,
         ))),
         number => number,
     }

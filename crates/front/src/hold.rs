@@ -13,6 +13,7 @@ mod expiry;
 mod large_blocks;
 mod polls;
 mod recheck;
+mod sockets;
 mod sync_send;
 mod wallet_url;
 

@@ -4,12 +4,15 @@
 //! order of its own. Other programs use the same orders, so this may only choose between answers that
 //! are both true.
 //!
-//! Go's client and jsonrpsee write as viem does, and are told from it by their headers. To miss viem is
-//! the worse mistake, so only headers that no JavaScript runtime sends rule it out.
+//! Go's client and jsonrpsee write as viem does, and are told from it by their headers, or by the line
+//! break with which Go ends a message on a WebSocket. To miss viem is the worse mistake, so only what no
+//! JavaScript runtime sends rules it out.
 
 use http::{
     HeaderMap,
-    header::{ACCEPT, ORIGIN, SEC_WEBSOCKET_EXTENSIONS, SEC_WEBSOCKET_KEY, USER_AGENT},
+    header::{
+        ACCEPT, ACCEPT_ENCODING, ORIGIN, SEC_WEBSOCKET_EXTENSIONS, SEC_WEBSOCKET_KEY, USER_AGENT,
+    },
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -28,7 +31,7 @@ impl Library {
         let call = in_array.unwrap_or(body);
         // viem numbers its calls, and web3.js names them.
         let id = call.strip_prefix(br#"{"jsonrpc":"2.0","id":"#).and_then(<[u8]>::first);
-        if is_native {
+        if is_native || body.ends_with(b"\n") {
             Self::Other
         } else if id.is_some_and(u8::is_ascii_digit) {
             in_array.map_or(Self::Viem, |_| Self::BatchingViem)
@@ -42,15 +45,21 @@ impl Library {
 
 /// Whether these headers, of a request or of a WebSocket's handshake, are Go's or jsonrpsee's.
 pub(super) fn is_native(headers: &HeaderMap) -> bool {
-    let agent = headers.get(USER_AGENT);
-    if agent.is_some_and(|it| !it.as_bytes().starts_with(b"Go-http-client/")) {
-        return false;
-    }
+    let is_named =
+        headers.get(USER_AGENT).is_some_and(|it| !it.as_bytes().starts_with(b"Go-http-client/"));
     match headers.contains_key(SEC_WEBSOCKET_KEY) {
         // The `ws` package names no agent either, but offers compression.
-        true => !headers.contains_key(SEC_WEBSOCKET_EXTENSIONS) && !headers.contains_key(ORIGIN),
+        true => {
+            !is_named
+                && !headers.contains_key(SEC_WEBSOCKET_EXTENSIONS)
+                && !headers.contains_key(ORIGIN)
+        }
         // A proxy that is written in Go may add its name, but passes on the `*/*` of `fetch`.
-        false => headers.get(ACCEPT).is_some_and(|it| it == "application/json"),
+        // A program can give `fetch` any agent and `Accept`, but it then still offers more than gzip.
+        false => {
+            headers.get(ACCEPT).is_some_and(|it| it == "application/json")
+                && (!is_named || headers.get(ACCEPT_ENCODING).is_none_or(|it| it == "gzip"))
+        }
     }
 }
 
@@ -86,13 +95,19 @@ mod tests {
         }
     }
 
-    /// This is a known issue. viem can be given these very headers, and writes the same body.
     #[test]
-    #[should_panic(expected = "it is taken for viem")]
     fn a_go_program_that_names_itself_is_not_taken_for_viem() {
-        let fields = [(USER_AGENT, "till/1.0"), (ACCEPT, "application/json")];
-        let headers = HeaderMap::from_iter(fields.map(|(name, it)| (name, it.parse().unwrap())));
         let body = br#"{"jsonrpc":"2.0","id":1,"method":"eth_chainId"}"#;
-        assert_eq!(Library::of(body, is_native(&headers)), Library::Other, "it is taken for viem");
+        for (encoding, library) in [("gzip", Library::Other), ("gzip, deflate", Library::Viem)] {
+            let fields = [
+                (USER_AGENT, "till/1.0"),
+                (ACCEPT, "application/json"),
+                (ACCEPT_ENCODING, encoding),
+            ];
+            let headers =
+                HeaderMap::from_iter(fields.map(|(name, it)| (name, it.parse().unwrap())));
+            assert_eq!(Library::of(body, is_native(&headers)), library);
+        }
+        assert_eq!(Library::of(&[&body[..], b"\n"].concat(), false), Library::Other);
     }
 }

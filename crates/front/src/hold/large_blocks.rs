@@ -25,7 +25,7 @@ use kestrel_rpc_types::{
 use serde::Deserialize;
 use tokio::time::Instant;
 
-use super::{Holds, TRANSACTION};
+use super::{Holds, TRANSACTION, sockets::ETHERS_SOCKET_HOLD};
 
 /// viem throws for a larger reply, be it a block or a batch of them.
 const VIEM_REPLY_BYTES: usize = 10 << 20;
@@ -36,8 +36,6 @@ const VIEM_BATCH_HOLD: Duration = Duration::from_secs(7);
 const ETHERS_REPLY_BYTES: usize = 100 << 20;
 /// ethers stops repeating a request after 300 s, so from this age on it had better try the blocks.
 const ETHERS_REPEAT_TIME: Duration = Duration::from_secs(240);
-/// On a WebSocket ethers repeats nothing, but neither it nor a proxy times a call.
-const ETHERS_SOCKET_HOLD: Duration = Duration::from_secs(24 * 3_600);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
