@@ -6,6 +6,7 @@ import { test } from "node:test";
 import { promisify } from "node:util";
 import { kestrelTransport } from "kestrel-client/viem";
 import { createPublicClient, toHex, zeroAddress, zeroHash } from "viem";
+import { eventually } from "../devnet.ts";
 import { result, serve } from "./proxy.ts";
 
 test("the package's transport gives no read the answer to an earlier one", async (t) => {
@@ -39,6 +40,31 @@ test("viem's wait takes no other receipt for that of a payment which a recovery 
   });
   const client = createPublicClient({ transport: kestrelTransport(url), pollingInterval: 10 });
   await assert.rejects(client.waitForTransactionReceipt({ hash: zeroHash }), /chain does not have/);
+});
+
+test("viem's watchers of blocks hear of a recovery, and the head can then be read again", async (t) => {
+  let [recovery, head] = [0, 100];
+  const url = await serve(t, ({ method }) => {
+    const number = toHex(head);
+    const block = { number, transactions: [] };
+    return result(method === "eth_blockNumber" ? number : block, {
+      "kestrel-recovery": `${recovery}`,
+    });
+  });
+  const client = createPublicClient({ transport: kestrelTransport(url), pollingInterval: 50 });
+  const [heads, errors] = [new Set<string>(), new Set<string>()];
+  const named = (name: string) => ({
+    emitOnBegin: true,
+    onBlock: () => heads.add(name),
+    onBlockNumber: () => heads.add(name),
+    onError: (error: Error) => /start any watcher/.test(error.message) && errors.add(name),
+  });
+  t.after(client.watchBlocks(named("blocks")));
+  t.after(client.watchBlockNumber(named("numbers")));
+  await eventually("both heads", () => heads.size === 2);
+  [recovery, head] = [1, 60];
+  await eventually("both errors", () => errors.size === 2);
+  await eventually("the head", async () => (await client.getBlockNumber().catch(() => {})) === 60n);
 });
 
 test("calls that share a signal leave nothing behind", async (t) => {

@@ -12,8 +12,11 @@ import {
 } from "viem";
 import { type Connection, connectionTo } from "./connection.ts";
 import { ACCEPT_WITHIN_MS, missingEntries } from "./entries.ts";
-import { type Hex, KestrelError, NodeError, NotAccepted } from "./errors.ts";
+import { Code, type Hex, KestrelError, NodeError, NotAccepted } from "./errors.ts";
 import { RecentHashes } from "./recent.ts";
+
+/** How many of a client's polls of the head fail after a recovery. */
+const POLLS_TOLD = 3;
 
 /**
  * A wallet client with all that this package adds: its transport, `acceptBefore` in each transaction
@@ -66,27 +69,55 @@ export function kestrelTransport(
   target: Connection | string,
 ): Transport<"kestrel", { connection: Connection }> {
   const connection = connectionTo(target);
-  const ask = noticingLosses(connection);
-  const request: Connection["request"] = async (body, options) => {
-    try {
-      return await ask(body, options);
-    } catch (error) {
-      if (error instanceof NodeError) {
-        throw new RpcRequestError({ body, error, url: new URL(connection.urls[0]).origin });
-      }
-      throw error instanceof KestrelError ? new BaseError(error.message, { cause: error }) : error;
-    }
-  };
+  const shared = noticingLosses(connection);
   const names = { key: "kestrel", name: "Kestrel JSON-RPC", type: "kestrel" } as const;
-  // A retry by viem would look like a second payment, or like the next poll.
-  const config = { ...names, request: request as EIP1193RequestFn, retryCount: 0 };
-  return () => {
+  return ({ pollingInterval = 4_000 } = {}) => {
+    const ask = tellingOfRecoveries(connection, shared, POLLS_TOLD * pollingInterval);
+    const request: Connection["request"] = async (body, options) => {
+      try {
+        return await ask(body, options);
+      } catch (error) {
+        if (error instanceof NodeError) {
+          throw new RpcRequestError({ body, error, url: new URL(connection.urls[0]).origin });
+        }
+        throw error instanceof KestrelError
+          ? new BaseError(error.message, { cause: error })
+          : error;
+      }
+    };
+    // A retry by viem would look like a second payment, or like the next poll.
+    const config = { ...names, request: request as EIP1193RequestFn, retryCount: 0 };
     const transport = createTransport(config, { connection });
     // A read that joined an earlier one could be older than a head that viem has seen since. After such
     // a `null` receipt, viem would return that of another transaction with the same nonce.
     const unshared: EIP1193RequestFn = (body, options) =>
       transport.request(body, { ...options, dedupe: false });
     return { ...transport, request: unshared };
+  };
+}
+
+/**
+ * viem's watchers of blocks keep their own cursor, and ignore any head that is not past it. So after a
+ * recovery, reads of the head fail for long enough that each watcher hears why.
+ */
+function tellingOfRecoveries(
+  connection: Connection,
+  request: Connection["request"],
+  tellingMs: number,
+): Connection["request"] {
+  let [shownUnder, tellsUntil] = [Infinity, 0];
+  return async (body, options) => {
+    const result = await request(body, options);
+    const isLatest =
+      body.method === "eth_getBlockByNumber" && (body.params as string[])[0] === "latest";
+    if (!isLatest && body.method !== "eth_blockNumber") return result;
+    if (shownUnder < connection.recovery) tellsUntil = performance.now() + tellingMs;
+    shownUnder = connection.recovery;
+    if (performance.now() >= tellsUntil) return result;
+    const message =
+      "a recovery may have undone blocks that this client has seen, so start any watcher of " +
+      "blocks again; the head can be read again in a few seconds";
+    throw new NodeError({ code: Code.notFound, message });
   };
 }
 
