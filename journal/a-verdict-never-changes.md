@@ -17,7 +17,7 @@ Assume that a copy always exists. Then only these end an attempt: a final status
 | After a failed look | Look again, or send | Send, unless the bytes are known to be accepted. A node that cannot search its past never says `null`, so looking again would never send. Resending accepted bytes would load a chain in its outage. |
 | Telling bytes that were never accepted from an expired copy | A `null` status, a new field, or the rejection's words | The words, which older nodes also give and the API now documents. `null` may never come, and a field would change a message between nodes. |
 | An attempt that expired unsent | End the ID, or sign again | Sign again, unless nodes turned it away for its own fault. If this very call signed it, say `unknown` and name the clock, so that a slow clock adds one record a call, and not eight. |
-| Bytes with no ID | Refuse them in `settle`, or add the ID wherever a limit is added | Add it, in `acceptBefore` too. Refusing would strand the bytes that programs have saved, or need another flag. |
+| Bytes with no ID | Refuse them in `settle`, or add the ID wherever a limit is added | Add it, in `acceptBefore` too. Refusing would strand the bytes that programs have saved, or need another flag. It was [later done too](bugs/settle-called-two-payments-with-no-id-paid.md). |
 | A request's ID | Text, or a number | A random number of 52 bits. A node knows viem by its numbers, and holds some calls for its sake. |
 
 ## The store

@@ -1,6 +1,7 @@
 # A failover paid again an attempt that was on its way
 
 - **Topic:** Wallets
+- **Overturned by:** [a-payer-that-may-be-on-a-copy](../a-payer-that-may-be-on-a-copy.md)
 
 **Found by** a model that tested the client packages on real processes.
 

@@ -6,8 +6,8 @@ import { EventEmitter, once } from "node:events";
 import { createInterface } from "node:readline";
 import { type TestContext, after, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Connection, type Options } from "kestrel-client";
-import { type Hex, keccak256, toHex } from "viem";
+import { Connection, type Options, acceptBefore } from "kestrel-client";
+import { type AccessList, type Hex, keccak256, toHex, zeroAddress } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
 import { PATIENCE_MS, devKey, eventually } from "../devnet.ts";
 import { type Asked, type Reply, closedPort, failure, http, result, serve } from "./proxy.ts";
@@ -17,7 +17,7 @@ interface Subject {
   deliver(signed: string): Promise<unknown>;
   outcome(hash: string): Promise<unknown>;
   /** Gives the verdict, and its block or its reason. */
-  settle(signed: string, timeoutMs?: number): Promise<string>;
+  settle(signed: string, timeoutMs?: number, isUnique?: boolean): Promise<string>;
 }
 type Settings = Required<Omit<Options, "viewer" | "chainId" | "tokenLifeMs">> & {
   viewerKey?: Hex;
@@ -47,8 +47,8 @@ const PACKAGES: Record<string, (urls: string[], settings: Settings) => Promise<S
         const { hash: _, blockNumber, ...rest } = await connection.outcome(hash);
         return { ...rest, blockNumber: Number(blockNumber) };
       },
-      async settle(signed, timeoutMs) {
-        const fate = await connection.settle(signed, { timeoutMs });
+      async settle(signed, timeoutMs, isUnique) {
+        const fate = await connection.settle(signed, { timeoutMs, isUnique });
         if (fate.verdict === "unknown") return fate.verdict;
         return `${fate.verdict} ${fate.verdict === "paid" ? fate.blockNumber : fate.reason}`;
       },
@@ -68,14 +68,16 @@ const PACKAGES: Record<string, (urls: string[], settings: Settings) => Promise<S
       request: (method, ...params) => call("request", method, params),
       deliver: (signed) => call("deliver", signed),
       outcome: (hash) => call("outcome", hash),
-      settle: (signed, timeoutMs = PATIENCE_MS) => call("settle", signed, timeoutMs),
+      settle: (signed, timeoutMs = PATIENCE_MS, isUnique = false) =>
+        call("settle", signed, timeoutMs, isUnique),
     };
   },
 };
 
 const USUAL = { patienceMs: PATIENCE_MS, timeoutMs: PATIENCE_MS, acceptStale: false, headers: {} };
 const [SEND, SYNC] = ["eth_sendRawTransaction", "eth_sendRawTransactionSync"];
-const SIGNED = "0x02abcd";
+/** It ends with an access list's entry for an ID. */
+const SIGNED = `0x02abf794${"00".repeat(20)}e1a0${"cd".repeat(32)}` as const;
 const HASH = keccak256(SIGNED);
 const STALE = { "kestrel-stale": "true" };
 const RECEIPT = { status: "0x1", blockNumber: "0x7" };
@@ -447,6 +449,24 @@ for (const [language, connect] of Object.entries(PACKAGES)) {
         const node = await scripted(t, [result(HASH), ...statuses, result(end, STALE)]);
         assert.equal(await node.settle(SIGNED), verdict);
       }
+    });
+
+    test("`settle` takes no bytes without an ID, since an equal payment would be paid too", async (t) => {
+      const account = privateKeyToAccount(keccak256("0x"));
+      const sign = (accessList: AccessList) =>
+        account.signTransaction({ chainId: 1, to: zeroAddress, maxFeePerGas: 9n, accessList });
+      const paid = result({ status: "finalized", result: "success", blockNumber: "0x7" });
+      const url = await serve(t, ({ method }) => (method === SEND ? known() : paid.clone()));
+      const node = await connect([url], USUAL);
+      const [limit, id] = acceptBefore(1);
+      for (const list of [[], [limit], [{ ...id, storageKeys: [] }]]) {
+        await assert.rejects(node.settle(await sign(list)), { name: "TypeError" });
+      }
+      for (const keys of [1, 2, 8]) {
+        const storageKeys = Array(keys).fill(id.storageKeys[0]);
+        assert.equal(await node.settle(await sign([limit, { ...id, storageKeys }])), "paid 7");
+      }
+      assert.equal(await node.settle(await sign([]), PATIENCE_MS, true), "paid 7");
     });
 
     test("`settle` sends again what a recovery has lost", async (t) => {

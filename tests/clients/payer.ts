@@ -12,7 +12,7 @@ const payer = new Payer(
   new Connection(url, { viewer: account }),
   account,
   new FolderStore(folder),
-  { firstNonce: Number(process.env.FIRST_NONCE ?? 0) },
+  { firstNonce: process.env.FIRST_NONCE ? Number(process.env.FIRST_NONCE) : undefined },
 );
 
 interface Asked extends Paying {

@@ -25,15 +25,24 @@ export const newFolder = () => mkdtempSync(join(net.dir, "payments-"));
 export const payerOf = (key: Hex, folder: string, url = net.url) =>
   new Payer(new Connection(url), privateKeyToAccount(key), new FolderStore(folder));
 
-/** A new wallet, with a store and a payee of its own. */
-export async function newWallet() {
+/** A new wallet, with a store and a payee of its own. Its payers have `firstNonce`, unless that is "". */
+export async function newWallet(firstNonce = "0") {
   const [key, to] = [newKey(), toHex(0x7700 + wallets, { size: 20 })];
   const store = newFolder();
   await payerOf(key, store).createStore();
-  const start = (library: Library, payments: object[], url = net.url, folder = store) => {
+  const start = (
+    library: Library,
+    payments: object[],
+    url = net.url,
+    folder = store,
+    FIRST_NONCE = firstNonce,
+  ) => {
     const [program, ...args] = PROGRAMS[library];
     const all = [...args, url, key, folder, JSON.stringify(payments)];
-    return spawn(program, all, { stdio: ["ignore", "pipe", "inherit"] });
+    return spawn(program, all, {
+      stdio: ["ignore", "pipe", "inherit"],
+      env: { ...process.env, FIRST_NONCE },
+    });
   };
   const pay = async (...args: Parameters<typeof start>) => {
     const lines = (await text(start(...args).stdout)).trim().split("\n");

@@ -13,6 +13,8 @@ import { MISSING_ALLOCATION } from "./fixtures.ts";
 import { type Asked, failure, forward, http, result, serve } from "./proxy.ts";
 import { isFill, isSend, net, newKey, newWallet, type Library, withdraw } from "./payers.ts";
 
+/** With `firstNonce`, each new program would withhold `not paid` for a minute: see stores.test.ts. */
+const NO_FIRST_NONCE = "";
 const late = () =>
   failure(-32003, "expired: this transaction had to be accepted before…", { reason: "expired" });
 
@@ -58,7 +60,7 @@ for (const library of ["viem", "web3"] as const) {
   });
 
   test(`${library}: a payment that is refused behind another is signed again`, async (t) => {
-    const { pay, transfer, received } = await newWallet();
+    const { pay, transfer, received } = await newWallet(NO_FIRST_NONCE);
     const bad = withdraw("too much", await net.allocate("1"));
     let sends = 0;
     const url = await serve(t, async (asked) => {
@@ -72,9 +74,7 @@ for (const library of ["viem", "web3"] as const) {
     const { first, second } = await net.whilePaused("builder", async () => {
       const first = pay(library, [bad], url);
       await eventually("the withdrawal", () => sends === 1);
-      // Its program is new, so it waits out any earlier one's attempts before it signs again.
-      const behind = { ...transfer("behind"), timeoutMs: PATIENCE_MS + 90_000 };
-      const second = pay(library, [behind], url);
+      const second = pay(library, [transfer("behind")], url);
       await eventually("the transfer", () => sends === 2);
       return { first, second };
     });
@@ -111,7 +111,7 @@ for (const library of ["viem", "web3"] as const) {
   });
 
   test(`${library}: an expired attempt is signed again only if it was not at fault, or if asked`, async (t) => {
-    const { pay, transfer, received } = await newWallet();
+    const { pay, transfer, received } = await newWallet(NO_FIRST_NONCE);
     /** Turns the first attempt away for `reason`, and then lets it expire. Gives each one's tip. */
     const payAfter = async (reason: string, payment: object) => {
       const [attempts, script] = [new Set<Hex>(), [failure(-32003, reason, { reason }), late()]];
@@ -136,7 +136,7 @@ for (const library of ["viem", "web3"] as const) {
   });
 
   test(`${library}: a second call does not renew an accepted attempt that has expired`, async (t) => {
-    const { start, pay, transfer, received } = await newWallet();
+    const { start, pay, transfer, received } = await newWallet(NO_FIRST_NONCE);
     let first: Hex | undefined;
     const silent = await serve(t, (asked) =>
       isSend(asked) ? ((first = asked.params[0]), "hang") : forward(net.url, asked),
@@ -188,7 +188,7 @@ for (const library of ["viem", "web3"] as const) {
   });
 
   test(`${library}: a reused ID, a failed estimate and a missing store pay nothing`, async () => {
-    const { pay, transfer, received } = await newWallet();
+    const { pay, transfer, received } = await newWallet(NO_FIRST_NONCE);
     assert.deepEqual(await pay(library, [transfer("a")]), ["paid"]);
     const bad = [transfer("a", 2), withdraw("b", MISSING_ALLOCATION), transfer("")];
     assert.deepEqual(await pay(library, bad), ["IdReused", "allocation_missing", "TypeError"]);

@@ -31,9 +31,9 @@ def run(number: int, verb: str, args: list[Any]) -> Any:
             end = connections[number].outcome(tx_hash)
             reason = {"reason": end.reason} if end.reason else {}
             return {"status": end.status, "blockNumber": end.block_number, **reason}
-        case "settle", [signed, timeout_ms]:
+        case "settle", [signed, timeout_ms, is_unique]:
             connection = connections[number]
-            fate = connection.settle(signed, timeout_s=timeout_ms / 1000)
+            fate = connection.settle(signed, timeout_s=timeout_ms / 1000, is_unique=is_unique)
             return f"{fate.verdict} {fate.block_number or fate.reason or ''}".strip()
     return getattr(connections[number], verb)(*args)
 

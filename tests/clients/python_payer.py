@@ -11,7 +11,7 @@ from kestrel_client import Connection, FolderStore, Payer
 
 url, key, folder, payments = sys.argv[1:]
 account = Account.from_key(key)
-first = int(os.environ.get("FIRST_NONCE", "0"))
+first = int(given) if (given := os.environ.get("FIRST_NONCE")) else None
 payer = Payer(Connection(url, viewer=account), account, FolderStore(folder), first_nonce=first)
 
 

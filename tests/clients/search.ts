@@ -6,6 +6,7 @@ import assert from "node:assert/strict";
 import type * as Machine from "../../clients/typescript/src/machine.ts";
 import type { Entry, Event, State, Status } from "../../clients/typescript/src/machine.ts";
 import type { Reason } from "../../clients/typescript/src/reasons.ts";
+import { randomFrom } from "./virtual-time.ts";
 
 export type Start = "settle" | "pay" | "renew";
 export const SETTLED = { signed: "0xa1", hash: "0xa" } as const;
@@ -53,10 +54,13 @@ class World {
   /** A node may shed every send, or be unable to search its past for a hash that it lacks. */
   #lacks?: "room" | "past";
 
+  readonly #random: () => number;
+
   constructor(
     private readonly machine: typeof Machine,
-    private seed: number,
+    seed: number,
   ) {
+    this.#random = randomFrom(seed);
     const before = this.#pick([ACCEPT_WITHIN, Infinity]);
     this.#transactions.set(SETTLED.hash, { id: "settle", nonce: 0, before });
   }
@@ -203,14 +207,6 @@ class World {
 
   #pick<const T>(choices: readonly T[]) {
     return choices[Math.floor(this.#random() * choices.length)];
-  }
-
-  /** Mulberry32 */
-  #random() {
-    let bits = (this.seed = (this.seed + 0x6d2b79f5) | 0);
-    bits = Math.imul(bits ^ (bits >>> 15), bits | 1);
-    bits ^= bits + Math.imul(bits ^ (bits >>> 7), bits | 61);
-    return ((bits ^ (bits >>> 14)) >>> 0) / 2 ** 32;
   }
 }
 

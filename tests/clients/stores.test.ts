@@ -1,6 +1,7 @@
 // A `Payer` whose store is empty, old, a copy, or another wallet's or chain's.
 
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import {
   cpSync,
   existsSync,
@@ -17,9 +18,10 @@ import { FolderStore } from "kestrel-client/folder";
 import { keccak256, parseTransaction, toHex, zeroHash } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
 import { PATIENCE_MS, eventually, post, request, startDevnet } from "../devnet.ts";
-import { type Asked, forward, serve } from "./proxy.ts";
+import { type Asked, failure, forward, result, serve } from "./proxy.ts";
 import {
   PROGRAMS,
+  isFill,
   isSend,
   net,
   newFolder,
@@ -77,6 +79,48 @@ for (const library of ["viem", "web3"] as const) {
     );
   });
 
+  test(`${library}: a copy of a folder that lacks an early payment's files pays nothing`, async () => {
+    const { pay, transfer, received, store } = await newWallet();
+    for (const id of ["a", "b", "c"])
+      assert.deepEqual(await pay(library, [transfer(id)]), ["paid"]);
+    const [whole, part] = [`${store}-whole`, `${store}-part`];
+    for (const copy of [whole, part])
+      cpSync(store, copy, { recursive: true, preserveTimestamps: true });
+    rmSync(join(part, createHash("sha256").update("0 a").digest("hex")));
+    rmSync(join(part, createHash("sha256").update("1 a").digest("hex")));
+    assert.deepEqual(await pay(library, [transfer("a")], net.url, part), ["StoreIsBehind"]);
+    const ends = await pay(library, [transfer("a"), transfer("d")], net.url, whole);
+    assert.deepEqual([...ends, await received()], ["paid", "paid", 4]);
+  });
+
+  test(`${library}: a copy that lacks a payment's first attempts does not start it anew`, async () => {
+    const { pay, transfer, received, store, key, to } = await newWallet();
+    const [account, records] = [privateKeyToAccount(key), new FolderStore(store)];
+    const terms = { from: account.address.toLowerCase(), to, value: "0x1", data: "0x" };
+    const payment = { chainId: 7447, to, value: 1n, gas: 30_000n, gasPrice: 2n * 10n ** 9n };
+    const signed = await account.signTransaction({ ...payment, nonce: 0 });
+    await records.add("1 unsent", JSON.stringify({ terms, signed }));
+    assert.deepEqual(await pay(library, [transfer("unsent")]), ["StoreIsBehind"]);
+
+    await records.add("2 made", JSON.stringify({ terms, signed }));
+    await records.add(`nonce ${terms.from} 0 0`, JSON.stringify([keccak256(signed), "2 made"]));
+    await new Connection(net.url).settle(signed, { isUnique: true });
+    const ends = await pay(library, [transfer("made")]);
+    assert.deepEqual([...ends, await received()], ["StoreIsBehind", 1]);
+  });
+
+  test(`${library}: a store opens while block 0 is out of reach, and at a node that has only that`, async (t) => {
+    const { pay, transfer } = await newWallet();
+    const noArchive = await serve(t, (asked) =>
+      asked.params[0] === "0x0" ? failure(-32002, "the archive is away") : forward(net.url, asked),
+    );
+    assert.deepEqual(await pay(library, [transfer("a")], noArchive), ["paid"]);
+    const earlier = await serve(t, (asked) =>
+      asked.method === "kestrel_checkHead" ? result({ stale: false }) : forward(net.url, asked),
+    );
+    assert.deepEqual(await pay(library, [transfer("b")], earlier), ["paid"]);
+  });
+
   test(`${library}: a store that names no chain opens, and pays nothing again`, async () => {
     const key = newKey();
     const [account, folder, to] = [
@@ -96,7 +140,7 @@ for (const library of ["viem", "web3"] as const) {
     const sign = (nonce: number) =>
       account.signTransaction({ chainId: 7447, to, nonce, gas: 30_000n, gasPrice: 2n * 10n ** 9n });
     const [connection, made, sent] = [new Connection(net.url), await sign(0), await sign(1)];
-    await connection.settle(made);
+    await connection.settle(made, { isUnique: true });
     await connection.deliver(sent);
     await save("0 made", { signed: made });
     await save("1 made", { hash: keccak256(made), blockNumber: "1" });
@@ -151,7 +195,31 @@ for (const library of ["viem", "web3"] as const) {
       return forward(net.url, asked);
     });
     const ends = await pay(library, [transfer("a")], overtaking, `${store}-copy`);
-    assert.deepEqual([...ends, await received()], ["unknown", 1]);
+    assert.deepEqual([...ends, await received()], ["StoreIsBehind", 1]);
+  });
+
+  test(`${library}: a new payer says \`not paid\` only once no unseen attempt can pay`, async (t) => {
+    const { start, pay, transfer, received, store } = await newWallet();
+    const tooMuch = { ...transfer("too much"), value: `${10n ** 30n}`, acceptWithinMs: 2_000 };
+    assert.deepEqual(await pay(library, [tooMuch]), ["insufficient_funds"]);
+
+    cpSync(store, `${store}-copy`, { recursive: true });
+    const payment = { ...transfer("a"), acceptWithinMs: PATIENCE_MS };
+    let [unseen, fills]: [Asked?, number?] = [];
+    const silent = await serve(t, (asked) =>
+      isSend(asked) ? ((unseen = asked), "hang") : forward(net.url, asked),
+    );
+    const old = start(library, [payment], silent);
+    await eventually("its send", () => unseen);
+    old.kill("SIGKILL");
+    // The copy's estimate fails, and the old send arrives only after it has looked twice more.
+    const reverting = await serve(t, async (asked) => {
+      if (isFill(asked) && !asked.params[0].gas) return failure(3, "execution reverted");
+      if (isFill(asked) && (fills = (fills ?? 0) + 1) === 3) await forward(net.url, unseen!);
+      return forward(net.url, asked);
+    });
+    assert.deepEqual(await pay(library, [payment], reverting, `${store}-copy`), ["StoreIsBehind"]);
+    await eventually("the payment", received);
   });
 
   test(`${library}: a copy of the store waits out an unseen attempt behind a refused nonce`, async (t) => {
@@ -170,9 +238,10 @@ for (const library of ["viem", "web3"] as const) {
       return reply;
     });
     const { first } = await net.whilePaused("builder", async () => {
-      const first = pay(library, [bad], url);
+      // With `firstNonce`, a program that has just started would not sign behind an open nonce.
+      const first = pay(library, [bad], url, store, "");
       await eventually("the withdrawal", () => isAccepted);
-      const old = start(library, [rent], url);
+      const old = start(library, [rent], url, store, "");
       await eventually("the rent", () => unseen);
       old.kill("SIGKILL");
       return { first };

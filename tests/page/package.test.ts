@@ -54,7 +54,7 @@ test("a send that the browser has repeated is its own, and a rejection settles n
       return connection.request(call).catch((error) => error.name);
     };
     const ends = [await send("0x01"), await send("0x01"), await send("0x02")];
-    return [...ends, (await connection.settle("0x03", { timeoutMs: 1000 })).verdict];
+    return [...ends, (await connection.settle("0x03", { timeoutMs: 1000, isUnique: true })).verdict];
   })`);
   assert.deepEqual(ends, [keccak256("0x01"), "AlreadyAccepted", "InDoubt", "unknown"]);
 });

@@ -9,6 +9,7 @@ from itertools import count
 from typing import Any
 
 from kestrel_client.endpoints import Call, Endpoints
+from kestrel_client.entries import has_payment_id
 from kestrel_client.errors import Code, NodeError
 from kestrel_client.filters import Filter
 from kestrel_client.incoming import Batch, incoming
@@ -92,16 +93,33 @@ class Connection:
         return outcome(self._endpoints, as_hex(tx_hash), time.monotonic() + timeout_s)
 
     def settle(
-        self, signed: bytes | str, *, timeout_s: float = 120, is_resumed: bool = False
+        self,
+        signed: bytes | str,
+        *,
+        timeout_s: float = 120,
+        is_unique: bool = False,
+        is_resumed: bool = False,
     ) -> Settlement:
         """Delivers a payment, and waits until it is `paid` or `not paid`, or else says `unknown`.
 
-        Like `deliver`, it is safe to repeat if no other payment has these bytes. A rejection that
-        may pass, such as `insufficient_funds`, is `unknown` until `accept_before`. `is_resumed` has
-        no effect, since any call may be a repeat, and release 0.7.0 removes it.
+        It is safe to repeat. A rejection that may pass, such as `insufficient_funds`, is `unknown`
+        until `accept_before`.
+
+        Bytes with no `payment_id` raise `TypeError`, unless `is_unique` gives your word that no other
+        payment has them. `is_resumed` means only that, and release 0.7.0 removes it.
         """
         first = settling({"signed": as_hex(signed), "hash": hash_of(as_hex(signed))})
+        if not (has_payment_id(as_hex(signed)) or is_unique or is_resumed):
+            raise TypeError(
+                "these bytes have no payment ID, so an equal payment would be `paid` too, and this "
+                "call has sent nothing: sign new payments with `payment_id()`, and give `is_unique` "
+                "for saved ones"
+            )
         return self._run(first, time.monotonic() + timeout_s, lambda _: None)
+
+    @property
+    def _recovery(self) -> int:
+        return self._endpoints.recovery
 
     def _run(self, first: State, until: float, clerk: Clerk) -> Settlement:
         return Run(self._sends, until).verdict(first, clerk)

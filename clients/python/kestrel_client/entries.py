@@ -1,5 +1,6 @@
 """The entries of an access list that give a payment bytes of its own, and a definite end."""
 
+import re
 import secrets
 import time
 from collections.abc import Mapping
@@ -16,6 +17,11 @@ ACCEPT_WITHIN_S = 60
 PAYMENT_ID_GAS = 4_300
 # The same for `accept_before`.
 ACCEPT_BEFORE_GAS = LIMIT_GAS + PAYMENT_ID_GAS
+
+
+def has_payment_id(signed: str) -> bool:
+    """Looks in signed bytes for that entry's address, and the start of a list that has a key."""
+    return bool(re.match("0x(?:..)*?940{40}(?:e1|f8..|f9....)a0", signed.lower()))
 
 
 def payment_id() -> Any:

@@ -35,6 +35,13 @@ class FolderStore:
             records = (Path(it) for it in files if re.fullmatch("[0-9a-f]{64}", it.name))
             return any(matches(it.read_text("utf-8")) for it in records)
 
+    def identity(self) -> str:
+        """No tool can give a copy the time at which a file's inode last changed."""
+        if self.get("identity") is None:
+            self.add("identity", "")
+        facts = self._path("identity").stat()
+        return f"{facts.st_ino} {facts.st_ctime_ns}"
+
     def _path(self, key: str) -> Path:
         return self._folder / hashlib.sha256(key.encode()).hexdigest()
 

@@ -74,7 +74,7 @@ def step(state: State, event: Event) -> State:
                 return follow(state, state.entry) if state.entry else replace(state, action="sign")
             assert state.place is not None
             after = replace(state, place=state.place + 1)
-            if state.action == "read":
+            if state.action == "read" and "signed" in event.entry:
                 return replace(after, entry=event.entry)
             # Another process may have taken the place first, and only what is saved counts.
             is_own = state.action == "save" and event.entry.get("hash") == held(state).get("hash")

@@ -1,84 +1,151 @@
-"""Finds that a store is older than its wallet, before that makes a payment again.
+"""Keeps a store that is older than its wallet from paying again, or from calling a payment not paid.
 
-Each attempt's hash and key are saved under its nonce, before the attempt itself. So if the
-transaction before the next nonce is an attempt that the store has, it has all that was signed up
-to then.
+Each attempt's hash and key are saved under its nonce, before the attempt itself. So a nonce that
+another transaction has taken shows that the store is behind. A payer that starts checks every nonce
+that had not been checked in this very store, since a copy of a folder can lack any of its files.
 
-That misses an attempt which is still on its way. It does no harm if it has the next nonce, since
-only one transaction can. It has a later one only if a refusal has freed the next nonce since it was
-signed.
+But an attempt that the store lacks may still be on its way, or run after a lost block, and a payer
+that has just started cannot tell a copy from the true store. So it first finds a bound on the
+nonces of such unseen attempts, and the store is whole once its own attempts have finally taken all
+below that. Until then it signs only for the last nonce below the bound, which only one transaction
+can take.
 """
 
 import json
 import math
-import time
-from collections.abc import Callable
-from itertools import count, takewhile
-from typing import Any
+from dataclasses import dataclass
+from itertools import count
 
-from kestrel_client.errors import CallersError, KestrelError
-from kestrel_client.store import Store
+from kestrel_client.errors import CallersError
+from kestrel_client.store import Ask, Store
 
 # With these, a transaction does not have its nonce.
 FREE = ("refusing", "refused", "expired")
-# How long the chain keeps a transaction that waits behind a free nonce.
-QUEUED_S = 30
 
 
 class StoreIsBehind(CallersError):
     """Either the store is an old copy, or something else signs with the wallet's key."""
 
 
-class NonceIsFree(KestrelError):
-    """It may just have been refused, and the node then names another nonce."""
+@dataclass(frozen=True)
+class Look:
+    """What a fill has said of the wallet's next nonce. Stores have their times in milliseconds."""
+
+    nonce: int
+    gap: str | None
+    recovery: int
+    asked_ms: int
+    answered_ms: int
+    # How soon every payer's attempts must be accepted, from when their fills were asked for.
+    within_ms: int
+    # From then on, no attempt that was signed before this payer began can be accepted.
+    quiet_ms: int
+
+
+def moved(key: str, places: int) -> str:
+    """The key of a later or an earlier record of the same payment."""
+    place, id = key.split(" ", 1)
+    return f"{int(place) + places} {id}"
 
 
 class Nonces:
+    """Threads share it with no lock, since an update that is lost only leaves it knowing less."""
+
     def __init__(self, store: Store, address: str, first: int) -> None:
         self.store, self.address, self.first = store, address.lower(), first
-        # Whoever used another copy of the store had stopped by then.
-        self.began_s = math.inf
-        # The lowest nonce that was free and had never been refused. No earlier attempt has a higher.
-        self.untouched = math.inf
+        # The store's attempts have finally taken every nonce below this.
+        self.known = first
+        # No unseen attempt can run at this nonce, or at a later one.
+        self.bound = math.inf
+        # Whether the store is shown to have every attempt that has run, or still can.
+        self.is_whole = False
+        self.identity: str | None = None
 
-    def key(self, nonce: int, place: int) -> str:
-        return f"nonce {self.address} {nonce} {place}"
+    def may_sign(self, look: Look, ask: Ask) -> bool:
+        if not self.check(look, ask):
+            return False
+        return self.is_whole or (self.known >= look.nonce and self.bound <= look.nonce + 1)
 
-    def check(self, nonce: int, status_of: Callable[[str], Any]) -> None:
-        """Raises unless the store knows what took the nonce before this one."""
-        if nonce <= self.first:
-            return
-        saved = (self.store.get(self.key(nonce - 1, place)) for place in count())
-        attempts = [json.loads(str(it)) for it in takewhile(bool, saved)]
-        for tx_hash, key in attempts:
-            if (found := status_of(tx_hash)) and found["status"] not in FREE:
-                # A copy can end between the two writes.
-                if tx_hash in (self.store.get(key) or ""):
-                    return
+    def may_end(self, look: Look, ask: Ask, quiet_ms: int) -> bool:
+        """Whether no unseen attempt can pay an ID that a payer with this `quiet_ms` has ended."""
+        self.check(look, ask)
+        is_quiet = look.gap != "open" and look.asked_ms >= quiet_ms
+        return self.is_whole or (is_quiet and self.known >= look.nonce)
+
+    def check(self, look: Look, ask: Ask) -> bool:
+        """Raises if the store is behind. Gives false if a refusal has overtaken the look."""
+        if self.identity is None:
+            self.identity = getattr(self.store, "identity", str)()
+        if not self.is_whole:
+            self.bound = min(self.bound_by(look), self.bound)
+        final = int(ask("eth_getTransactionCount", self.address, "latest"), 16)
+        if (known_then := self.find(look.nonce - 1, final, ask)) is None:
+            return False
+        self.known = final if self.is_whole else max(self.known, known_then)
+        # An attempt can outlive the refusal of those before it, so it vouches only for what was final.
+        for nonce in range(self.known, min(final, look.nonce)):
+            if not self.is_paid(nonce) and self.find(nonce, final, ask) is None:
+                return False
+            self.known = max(self.known, nonce + 1)
+        if self.known >= self.bound:
+            self.is_whole = True
+        return True
+
+    def save(self, nonce: int, tx_hash: str, key: str) -> None:
+        value = json.dumps([tx_hash, key, min(self.known, nonce), self.identity])
+        next(it for it in count() if self.store.add(self.key(nonce, it), value) == value)
+
+    def bound_by(self, look: Look) -> float:
+        """An attempt's nonce is a fill's, so it is past the next only after a refusal or recovery."""
+        if look.gap == "open":
+            return math.inf
+        if look.asked_ms >= look.quiet_ms:
+            return look.nonce
+        if not look.gap and not look.recovery:
+            return look.nonce + 1
+        # Otherwise a program that starts anew for each call might never get to the end of its wait.
+        gap = f" {look.nonce} {look.gap}" if look.gap else ""
+        seen_ms = self.store.add(f"seen {self.address} {look.recovery}{gap}", str(look.answered_ms))
+        return look.nonce + 1 if look.asked_ms >= int(seen_ms) + look.within_ms else math.inf
+
+    def find(self, nonce: int, final: int, ask: Ask) -> int | None:
+        """Finds the attempt with this nonce, and gives that below which all were known at its signing."""
+        if nonce < self.first:
+            return self.first
+        place = 0
+        while value := self.store.get(self.key(nonce, place)):
+            tx_hash, key, *rest = json.loads(value)
+            known, identity = rest or (nonce, "")
+            if (found := ask("kestrel_getTransactionStatus", tx_hash)) and found[
+                "status"
+            ] not in FREE:
+                # The loser of a nonce may be refused a block after the winner is final.
+                if nonce < final and found["status"] != "finalized":
+                    return None
+                if self.has(key, tx_hash):
+                    return int(known) if identity == self.identity else self.first
                 break
+            place += 1
         else:
-            if attempts:
-                raise NonceIsFree(f"no transaction of this store has nonce {nonce - 1} now")
+            if place > 0 and nonce >= final:
+                return None
         raise StoreIsBehind(
-            f"the wallet has used nonce {nonce - 1}, which this store does not know: either "
+            f"the wallet has used nonce {nonce}, which this store does not know: either "
             "the store is an old copy, or something else signs with the wallet's key"
         )
 
-    def seconds_until_safe(self, nonce: int, refusals: str | None, accept_within_s: float) -> float:
-        """How long a payer that has since stopped may still have a live attempt past this nonce.
+    def is_paid(self, nonce: int) -> bool:
+        """Whether the store itself has the nonce's first attempt as paid, which spares a call."""
+        if not (value := self.store.get(self.key(nonce, 0))):
+            return False
+        tx_hash, key, *_ = json.loads(value)
+        ending = json.loads(self.store.get(moved(key, 1)) or "{}")
+        return ending.get("hash") == tx_hash and "blockNumber" in ending and self.has(key, tx_hash)
 
-        `refusals` is the fill's, which changes with each refusal.
-        """
-        self.began_s, life_s = min(self.began_s, time.time()), accept_within_s + QUEUED_S
-        if not refusals:
-            self.untouched = min(self.untouched, nonce)
-        if nonce >= self.untouched or time.time() >= self.began_s + life_s:
-            return 0
-        # Otherwise a program that starts anew for each call might never get to the end of its wait.
-        key, now_ms = f"freed {self.address} {nonce} {refusals}", math.ceil(time.time() * 1000)
-        seen_s = int(self.store.add(key, str(now_ms))) / 1000
-        return max(0, min(self.began_s, seen_s) + life_s - time.time())
+    def has(self, key: str, tx_hash: str) -> bool:
+        """Whether `pay` would find the attempt, by reading its payment's records from the first."""
+        earlier = (moved(key, -back) for back in range(int(key.split()[0]), 0, -1))
+        return all(map(self.store.get, earlier)) and tx_hash in (self.store.get(key) or "")
 
-    def save(self, nonce: int, tx_hash: str, key: str) -> None:
-        value = json.dumps([tx_hash, key])
-        next(it for it in count() if self.store.add(self.key(nonce, it), value) == value)
+    def key(self, nonce: int, place: int) -> str:
+        return f"nonce {self.address} {nonce} {place}"

@@ -19,6 +19,9 @@ class Store(Protocol):
 
     It may also have `some(matches)`, which says whether any value matches. Without that, nothing
     tells an empty store from one that was in use before `create_store` existed, so both are taken.
+
+    If a copy of it can have a record and lack an earlier one, which a database's backup never does,
+    it must have `identity()` too. That gives text which no copy shares.
     """
 
     def get(self, key: str) -> str | None: ...
@@ -73,5 +76,7 @@ class Owner:
             )
 
     def genesis_hash(self, ask: Ask) -> str:
+        self.genesis = self.genesis or ask("kestrel_checkHead").get("genesis")
+        # A node of an earlier release gives only the block, for which it may need the archive.
         self.genesis = self.genesis or str(ask("eth_getHeaderByNumber", "0x0")["hash"])
         return self.genesis

@@ -1,4 +1,5 @@
 import { type Call, Endpoints, type Options } from "./endpoints.ts";
+import { hasPaymentId } from "./entries.ts";
 import { Code, type Hex, NodeError } from "./errors.ts";
 import { type Criteria, Filter } from "./filters.ts";
 import { type Batch, type Payee, incoming } from "./incoming.ts";
@@ -9,7 +10,9 @@ import { type Clerk, type Settlement, run } from "./verdicts.ts";
 import { type Limited, type Stoppable, within } from "./waits.ts";
 
 export interface Settling extends Limited {
-  /** @deprecated It has no effect, since any call may be a repeat. Release 0.7.0 removes it. */
+  /** For `settle`: your word that no other payment has these bytes, though they have no ID. */
+  isUnique?: boolean;
+  /** @deprecated It means only `isUnique`, since any call may be a repeat. Release 0.7.0 removes it. */
   isResumed?: boolean;
 }
 
@@ -65,12 +68,20 @@ export class Connection {
 
   /**
    * Delivers a payment, and waits until it is `paid` or `not paid`. If it cannot tell in time, the
-   * verdict is `unknown`. Like `deliver`, it is safe to repeat if no other payment has these bytes.
+   * verdict is `unknown`. It is safe to repeat.
    *
    * A rejection that may pass, such as `insufficient_funds`, is `unknown` until `acceptBefore`.
+   *
+   * @throws {TypeError} if the bytes have no `paymentId`, since an equal payment would be `paid` too.
    */
   async settle(signed: string, options: Settling = {}): Promise<Settlement> {
     const first = settling({ signed: signed as Hex, hash: hashOf(signed) });
+    if (!hasPaymentId(signed) && !options.isUnique && !options.isResumed) {
+      throw new TypeError(
+        "these bytes have no payment ID, so an equal payment would be `paid` too, and this call " +
+          "has sent nothing: sign new payments with `paymentId()`, and give `isUnique` for saved ones",
+      );
+    }
     return within(options, (signal) => this.run(first, signal)) as Promise<Settlement>;
   }
 

@@ -36,6 +36,11 @@ function limit(ms: number): AccessList {
   return [{ address: `${LIMIT_PREFIX}${ms.toString(16).padStart(12, "0")}`, storageKeys: [] }];
 }
 
+/** The same entry in signed bytes: the address, and the start of a list that has a key. */
+const SIGNED_ID = /^0x(?:..)*?940{40}(?:e1|f8..|f9....)a0/i;
+
+export const hasPaymentId = (signed: string) => SIGNED_ID.test(signed);
+
 /** What to add to a transaction with this access list, and to its gas. Its own limit or ID stays. */
 export function missingEntries(own: readonly Item[], isLegacy: boolean, withinMs: number) {
   if (isLegacy) throw new TypeError("a legacy transaction has no access list for `acceptBefore`");

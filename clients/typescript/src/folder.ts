@@ -41,6 +41,13 @@ export class FolderStore implements Store {
     return false;
   }
 
+  /** No tool can give a copy the time at which a file's inode last changed. */
+  async identity() {
+    if ((await this.get("identity")) === undefined) await this.add("identity", "");
+    const { ino, ctimeNs } = await stat(this.#path("identity"), { bigint: true });
+    return `${ino} ${ctimeNs}`;
+  }
+
   #path(key: string) {
     return join(this.folder, createHash("sha256").update(key).digest("hex"));
   }

@@ -77,7 +77,7 @@ export function step(state: State, event: Event): State {
     case "stored": {
       if (!event.entry) return entry ? follow(state, entry) : { ...state, action: "sign" };
       const next = { ...state, place: state.place! + 1 };
-      if (action === "read") return { ...next, entry: event.entry };
+      if (action === "read" && "signed" in event.entry) return { ...next, entry: event.entry };
       // Another process may have taken the place first, and only what is saved counts.
       return follow(next, event.entry, action === "save" && event.entry.hash === entry!.hash);
     }

@@ -5,7 +5,8 @@ import type { Connection, Settling } from "./connection.ts";
 import { ACCEPT_WITHIN_MS, acceptBefore } from "./entries.ts";
 import { CallersError, Code, type Hex, KestrelError, NodeError } from "./errors.ts";
 import { type Entry, type Event, type State, paying } from "./machine.ts";
-import { NonceIsFree, Nonces } from "./nonces.ts";
+import { type Ask, type Look, Nonces, StoreIsBehind, moved } from "./nonces.ts";
+import { POLL_MS } from "./outcomes.ts";
 import { PASSING, type Reason } from "./reasons.ts";
 import { hashOf } from "./sends.ts";
 import { Owner, type Store } from "./store.ts";
@@ -13,7 +14,7 @@ import { type Payment, type Terms, termsOf } from "./terms.ts";
 import type { Verdict } from "./verdicts.ts";
 import { type Limited, sleep, unlessAborted, within } from "./waits.ts";
 
-export interface Paying extends Settling {
+export interface Paying extends Omit<Settling, "isUnique"> {
   /** How soon the chain must accept each attempt. The default is 60,000. */
   acceptWithinMs?: number;
   /** Signs it again if it expires, for a payment that nobody is waiting at a till for. */
@@ -54,24 +55,36 @@ interface Order extends Paying {
   id: string;
   terms: Terms;
   signal: AbortSignal;
+  withinMs: number;
+  /** See `Look`. */
+  quietMs: number;
   genesis?: Hex;
   /** It has this while it is its turn to take a nonce. */
   endTurn?: () => void;
 }
+
+interface Filled {
+  tx: Record<string, Hex>;
+  gap?: string;
+}
+
+const ANY_GAS = "0x5208";
 
 export class Payer {
   /** Each payment is accepted before the next takes a nonce. */
   #turn: Promise<unknown> = Promise.resolve();
   /** A sender's price floor is a price that it has used. */
   #highestTip = 0n;
+  /** Whoever used another copy of the store had stopped by then. */
+  #beganMs?: number;
   readonly #owner: Owner;
   readonly #nonces?: Nonces;
 
   /**
    * `firstNonce` is the wallet's nonce when the store was made, if nothing else signs with its key.
    * The payer then throws `StoreIsBehind`, where an old copy of the store would pay again. Stop the
-   * last payer before you use a copy. If a refusal has freed the next nonce, the payer waits until that
-   * one's attempts can no longer be accepted or queued, since none shows.
+   * last payer before you use a copy. One of its attempts may still be on its way, so until a payment is
+   * final or `acceptWithinMs` has passed, a new payer makes one payment at most, and withholds `not paid`.
    */
   constructor(
     private readonly connection: Connection,
@@ -106,7 +119,9 @@ export class Payer {
     if (typeof id !== "string" || !id) throw new TypeError("a payment's ID must be some text");
     const terms = termsOf(this.account.address, payment);
     return within(options, async (signal) => {
-      const order: Order = { ...options, id, terms, signal };
+      const withinMs = options.acceptWithinMs ?? ACCEPT_WITHIN_MS;
+      const quietMs = (this.#beganMs ??= Date.now()) + withinMs;
+      const order: Order = { ...options, id, terms, signal, withinMs, quietMs };
       const clerk = (state: State) => this.#perform(order, state);
       const first = paying(Boolean(options.renewsExpired));
       return this.connection.run(first, signal, clerk).finally(() => order.endTurn?.());
@@ -117,13 +132,15 @@ export class Payer {
     const { id, terms, signal } = order;
     const { action, entry, place, outbid } = state;
     const inTime = <T>(work: Promise<T>) => unlessAborted(work, signal);
-    const key = `${place} ${id}`;
+    const [key, nonces] = [`${place} ${id}`, this.#nonces];
     const stored = async (record?: string): Promise<Event> => {
       if (record == null) return { type: "stored", entry: null };
-      const [entry, genesis] = parse(order, record);
+      const { genesis, quietMs, ...entry } = parse(order, record);
       await inTime(this.#owner.checkChain(genesis, signal));
       if (!genesis && "blockNumber" in entry)
         await inTime(this.#owner.checkPaid(entry.hash!, signal));
+      if (quietMs && nonces)
+        await whileWary(this.#outwaitUnseen(order, nonces, quietMs), nonces, signal);
       return { type: "stored", entry };
     };
     if (!state.fresh && !(action === "save" && "signed" in entry!)) order.endTurn?.();
@@ -133,18 +150,17 @@ export class Payer {
         return stored(await inTime(this.store.get(key)));
       case "sign": {
         await this.#takeTurn(order);
+        const later = nonces && (await inTime(this.store.get(moved(key, 1))));
         const other = await inTime(this.store.get(key));
         if (other != null) return stored(other);
-        const sign = () =>
-          this.#sign(order, key, outbid === undefined ? undefined : BigInt(outbid));
-        const entry = await sign().catch((error) => {
-          if (error instanceof NonceIsFree) return sign();
-          throw error;
-        });
-        return { type: "signed", entry };
+        if (later) throw new StoreIsBehind();
+        const tip = outbid === undefined ? undefined : BigInt(outbid);
+        return { type: "signed", entry: await this.#sign(order, key, tip) };
       }
       case "save": {
-        const own = JSON.stringify({ terms, genesis: order.genesis, ...entry });
+        // The ending is saved at once, so that nobody signs while it is withheld.
+        const quietMs = "reason" in entry! && nonces && !nonces.isWhole ? order.quietMs : undefined;
+        const own = JSON.stringify({ terms, genesis: order.genesis, quietMs, ...entry });
         const record = await inTime(this.store.add(key, own));
         // It counts only if the volume had not gone when it was written.
         await inTime(this.#owner.check(signal));
@@ -160,34 +176,57 @@ export class Payer {
     return unlessAborted(earlier, order.signal);
   }
 
+  #asker({ signal }: Order): Ask {
+    return (method, ...params) => this.connection.request({ method, params }, { signal });
+  }
+
+  /** With `gas`, nothing is estimated. */
+  async #fill(order: Order, gas?: Hex): Promise<[Record<string, Hex>, Look]> {
+    const [askedMs, { terms, withinMs, quietMs }] = [Date.now(), order];
+    const request = { ...terms, gas, accessList: acceptBefore(askedMs + withinMs) };
+    const { tx, gap } = (await this.#asker(order)("eth_fillTransaction", request)) as Filled;
+    const times = { askedMs, answeredMs: Date.now(), withinMs, quietMs };
+    return [tx, { nonce: Number(tx.nonce), gap, recovery: this.connection.recovery, ...times }];
+  }
+
+  /** Returns once no attempt that the store lacks can make a payment which it has as not paid. */
+  async #outwaitUnseen(order: Order, nonces: Nonces, quietMs: number) {
+    while (!nonces.isWhole) {
+      const [, look] = await this.#fill(order, ANY_GAS);
+      if (await nonces.mayEnd(look, this.#asker(order), quietMs)) return;
+      await sleep(POLL_MS, order.signal);
+    }
+  }
+
+  /** Fills the payment once its nonce may be signed for, and gives its attempt's `acceptBefore`. */
+  async #fillInTurn(order: Order, nonces: Nonces): Promise<[Record<string, Hex>, number]> {
+    for (; ; await sleep(POLL_MS, order.signal)) {
+      const [tx, look] = await this.#fill(order).catch(async (error) => {
+        // It may fail only because it has been made.
+        if (faultIn(error))
+          await nonces.check((await this.#fill(order, ANY_GAS))[1], this.#asker(order));
+        throw error;
+      });
+      // A later payer counts on an attempt's time running from before its nonce was read.
+      const maySign = await nonces.maySign(look, this.#asker(order));
+      const isRecent = Date.now() - look.askedMs <= Math.abs(order.withinMs) / 2;
+      if (maySign && isRecent) return [tx, look.askedMs + order.withinMs];
+    }
+  }
+
   /** A payment whose estimate fails ends there. */
   async #sign(order: Order, key: string, outbid?: bigint): Promise<Entry> {
-    const { terms, signal, acceptWithinMs = ACCEPT_WITHIN_MS } = order;
-    const entries = () => acceptBefore(Date.now() + acceptWithinMs);
-    const ask = (method: string, ...params: unknown[]) =>
-      this.connection.request({ method, params }, { signal });
-    const statusOf = (hash: string) => ask("kestrel_getTransactionStatus", hash);
-    const check = (nonce: unknown) =>
-      this.#nonces && unlessAborted(this.#nonces.check(Number(nonce), statusOf), signal);
-    let tx: Record<string, Hex>, refusals: Hex | undefined;
+    const { terms, signal } = order;
+    let tx: Record<string, Hex>, beforeMs: number;
     try {
-      const filling = ask("eth_fillTransaction", { ...terms, accessList: entries() });
-      ({ tx, refusals } = (await filling) as { tx: typeof tx; refusals?: Hex });
+      // The fill may wait for longer than an attempt lasts.
+      [tx, beforeMs] = this.#nonces
+        ? await whileWary(this.#fillInTurn(order, this.#nonces), this.#nonces, signal)
+        : [(await this.#fill(order))[0], Date.now() + order.withinMs];
     } catch (error) {
-      const reason = error instanceof NodeError ? faultIn(error) : undefined;
+      const reason = faultIn(error);
       if (!reason) throw error;
-      // It may fail only because it has been made.
-      if (this.#nonces) await check(await ask("eth_getTransactionCount", terms.from, "pending"));
       return { reason };
-    }
-    await check(tx.nonce);
-    const untilSafe = this.#nonces?.msUntilSafe(Number(tx.nonce), refusals, acceptWithinMs);
-    const waitMs = untilSafe && (await unlessAborted(untilSafe, signal));
-    if (waitMs) {
-      await sleep(waitMs, signal).catch(() => {
-        throw new KestrelError("it is waiting out any attempt behind its wallet's last refusal");
-      });
-      return this.#sign(order, key, outbid);
     }
     if (BigInt(tx.gas) > (order.mostGas ?? Infinity)) return { reason: "estimate_failed" };
     const suggested = BigInt(tx.maxPriorityFeePerGas);
@@ -198,8 +237,7 @@ export class Payer {
       to: terms.to,
       value: BigInt(terms.value),
       data: terms.data,
-      // The fill may have waited for longer than an attempt lasts.
-      accessList: entries(),
+      accessList: acceptBefore(beforeMs),
       chainId: Number(tx.chainId),
       nonce: Number(tx.nonce),
       gas: BigInt(tx.gas),
@@ -215,8 +253,17 @@ export class Payer {
 
 const max = (...numbers: bigint[]) => numbers.reduce((a, b) => (a > b ? a : b));
 
+/** Ends with the signal, and says why a payer that has just started was waiting. */
+const whileWary = <T>(work: Promise<T>, nonces: Nonces, signal: AbortSignal) =>
+  unlessAborted(work, signal).catch((error) => {
+    if (error !== signal.reason || nonces.isWhole) throw error;
+    throw new KestrelError("a new payer is waiting out any attempt that its store may lack");
+  });
+
 /** What a failed estimate shows to be wrong with the payment itself. */
-function faultIn({ code, reason, message }: NodeError): Reason | undefined {
+function faultIn(error: unknown): Reason | undefined {
+  if (!(error instanceof NodeError)) return undefined;
+  const { code, reason, message } = error;
   if (code === Code.reverted) return "reverted";
   if (code !== Code.failed || PASSING.has(reason)) return undefined;
   // Ethereum's words, which the API documents.
@@ -224,8 +271,8 @@ function faultIn({ code, reason, message }: NodeError): Reason | undefined {
   return reason ?? (isShort ? "insufficient_funds" : "estimate_failed");
 }
 
-function parse({ id, terms }: Order, record: string): [Entry, genesis?: Hex] {
-  const { terms: saved, genesis, ...entry } = JSON.parse(record);
+function parse({ id, terms }: Order, record: string): Entry & { genesis?: Hex; quietMs?: number } {
+  const { terms: saved, ...entry } = JSON.parse(record);
   if (Object.entries(terms).some(([name, it]) => saved[name] !== it)) throw new IdReused(id);
-  return [entry.signed ? { ...entry, hash: hashOf(entry.signed) } : entry, genesis];
+  return entry.signed ? { ...entry, hash: hashOf(entry.signed) } : entry;
 }

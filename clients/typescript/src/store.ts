@@ -14,6 +14,11 @@ export interface Store {
    * before `createStore` existed, and so both are taken.
    */
   some?(matches: (value: string) => boolean): Promise<boolean>;
+  /**
+   * Text that no copy of the store shares. Only a store whose copy can have a record and lack an earlier
+   * one needs this. A database's backup never does.
+   */
+  identity?(): Promise<string>;
 }
 
 export class WrongStore extends CallersError {
@@ -75,8 +80,10 @@ export class Owner {
   }
 
   async #genesisHash(signal: AbortSignal) {
-    const call = { method: "eth_getHeaderByNumber", params: ["0x0"] };
-    this.#genesis ??= ((await this.connection.request(call, { signal })) as { hash: Hex }).hash;
-    return this.#genesis;
+    const ask = (method: string, ...params: unknown[]) =>
+      this.connection.request({ method, params }, { signal }) as Promise<Record<string, Hex>>;
+    this.#genesis ??= (await ask("kestrel_checkHead")).genesis;
+    // A node of an earlier release gives only the block, for which it may need the archive.
+    return (this.#genesis ??= (await ask("eth_getHeaderByNumber", "0x0")).hash);
   }
 }

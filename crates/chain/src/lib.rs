@@ -46,8 +46,9 @@ pub use kestrel_rules::legs::{asked_for as leg_asked_for, from_logs as legs_from
 pub use kestrel_rules::meter;
 pub use kestrel_rules::validate::{ValidationError, max_cost};
 pub use kestrel_rules::{
-    AccountView, Ancestors, Answers, BlockEnv, Boundary, Chunked, PriceFloor, Receipt, Refusal,
-    StateView, Step, Stop, TombstoneChanges, Tx, block_timestamp, block_work, blocked, next_cut_ms,
+    AccountView, Ancestors, Answers, BlockEnv, Boundary, Chunked, Gap, PriceFloor, Receipt,
+    Refusal, StateView, Step, Stop, TombstoneChanges, Tx, block_timestamp, block_work, blocked,
+    next_cut_ms,
 };
 pub use pending::PendingBlock;
 pub use roots::{prefetch_results, receipts_root, transactions_root};

@@ -7,8 +7,8 @@ use kestrel_protocol::order::RunOrder;
 use kestrel_protocol::{Answer, Denial, Params, Position, Question, TxLegs};
 use kestrel_rules::meter::Work;
 use kestrel_rules::{
-    AccountView, Answers, BlockEnv, Body, Boundary, Chunked, Execution, Executor, Outcome, Parent,
-    PriceFloor, Refusal, Step, Stop, Tx,
+    AccountView, Answers, BlockEnv, Body, Boundary, Chunked, Execution, Executor, Gap, Outcome,
+    Parent, PriceFloor, Refusal, Step, Stop, Tx,
 };
 use kestrel_state::free_later;
 
@@ -219,8 +219,8 @@ impl PendingBlock {
         self.execution.cross_block().price_floor(sender)
     }
 
-    pub fn refusals_if_refused(&self, sender: Address, nonce: u64) -> Option<u32> {
-        self.execution.cross_block().refusals_if_refused(sender, nonce)
+    pub fn gap_at(&self, sender: Address, nonce: u64, head: &Block) -> Option<Gap> {
+        self.execution.cross_block().gap_at(sender, nonce, &head.cross_block)
     }
 
     pub fn is_deferred(&self, sender: Address) -> bool {

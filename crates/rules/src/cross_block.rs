@@ -49,6 +49,15 @@ pub(crate) enum Edit {
     Forfeit(Option<Forfeit>),
 }
 
+/// A sender's next nonce, behind which it has or once had other transactions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Gap {
+    /// Some are queued there, or their refusal is not final.
+    Open,
+    /// Final refusals have left it free. Any further refusal changes the number.
+    Refused(u32),
+}
+
 /// It is serialized as the edits that build it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(into = "Edits", try_from = "Edits")]
@@ -105,9 +114,15 @@ impl CrossBlockState {
         self.tombstones.has(sender, nonce, hash)
     }
 
-    /// If this unspent nonce has been refused, how many of the sender's refusals are remembered.
-    pub fn refusals_if_refused(&self, sender: Address, nonce: u64) -> Option<u32> {
-        self.has_refused(sender, nonce).then(|| self.tombstones.count_of(sender))
+    /// What shows that `sender` may have signed past this free nonce. `head` is the last final state.
+    pub fn gap_at(&self, sender: Address, nonce: u64, head: &Self) -> Option<Gap> {
+        if self.queue.has_from(sender, nonce) {
+            return Some(Gap::Open);
+        }
+        let refusals =
+            self.has_refused(sender, nonce).then(|| self.tombstones.fingerprint(sender))?;
+        let is_final = refusals == head.tombstones.fingerprint(sender);
+        Some(if is_final { Gap::Refused(refusals) } else { Gap::Open })
     }
 
     /// Whether a transaction of `sender` with this unspent nonce was refused. A price floor keeps only

@@ -46,7 +46,7 @@ pub mod words;
 
 pub use budgets::block_work;
 pub use chunked::{CHUNK, Chunked};
-pub use cross_block::{CrossBlockState, PriceFloor, TombstoneChanges};
+pub use cross_block::{CrossBlockState, Gap, PriceFloor, TombstoneChanges};
 pub use env::{Ancestors, BlockEnv, block_timestamp, next_cut_ms};
 pub use execution::{Answers, Boundary, Execution, Parent, Stop};
 pub use executor::{Executed, Executor, NotExecuted, Plain};

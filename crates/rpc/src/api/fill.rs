@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use alloy_consensus::{SignableTransaction, TxEnvelope, TxType, TypedTransaction};
 use alloy_eips::{BlockId, Encodable2718};
-use alloy_primitives::{Address, Bytes, Signature, U8, U32, U128, U256};
-use kestrel_chain::CallRequest;
+use alloy_primitives::{Address, Bytes, Signature, U8, U128, U256};
+use kestrel_chain::{CallRequest, Gap};
 use kestrel_rpc_types::{
     error::{Error, Result},
     prices::{cap_for, suggested_price, suggested_tip},
@@ -31,9 +31,9 @@ pub fn register(methods: &mut Methods) {
 struct Filled {
     raw: Bytes,
     tx: TxEnvelope,
-    /// See [`NextNonce::refusals`]. Later nonces may have been signed before the refusal.
+    /// Later nonces may have been signed already.
     #[serde(skip_serializing_if = "Option::is_none")]
-    refusals: Option<U32>,
+    gap: Option<String>,
 }
 
 impl From<TypedTransaction> for Filled {
@@ -44,7 +44,7 @@ impl From<TypedTransaction> for Filled {
             TxEnvelope::Legacy(signed) => signed.tx().encoded_for_signing(),
             typed => typed.encoded_2718(),
         };
-        Self { raw: raw.into(), tx, refusals: None }
+        Self { raw: raw.into(), tx, gap: None }
     }
 }
 
@@ -62,7 +62,7 @@ struct Named {
 async fn fill(api: Arc<Api>, params: Params) -> Result<Filled> {
     let (kind, Unsigned { request, nonce, .. }) = parse(&api.blocks, &params)?;
     let light = if request.gas.is_none() { api.light_estimate(&request).await? } else { None };
-    let (gas, NextNonce { nonce, refusals }) = match light {
+    let (gas, NextNonce { nonce, gap }) = match light {
         Some((pending_nonce, estimate)) => {
             api.check_legs(BlockId::pending(), estimate.legs, 0).await?;
             (estimate.gas, nonce.map_or(pending_nonce, NextNonce::from))
@@ -72,7 +72,11 @@ async fn fill(api: Arc<Api>, params: Params) -> Result<Filled> {
     let tx = request
         .into_transaction(kind, api.blocks.chain_id, nonce, gas)
         .ok_or_else(|| Error::param("to", "an authorizationList needs it"))?;
-    Ok(Filled { refusals: refusals.map(U32::from), ..tx.into() })
+    let gap = gap.map(|gap| match gap {
+        Gap::Open => "open".into(),
+        Gap::Refused(refusals) => format!("{refusals:#x}"),
+    });
+    Ok(Filled { gap, ..tx.into() })
 }
 
 async fn gas_and_nonce(

@@ -3,6 +3,7 @@
 use alloy_consensus::{Transaction, TxEnvelope, TypedTransaction};
 use alloy_eips::Decodable2718;
 use alloy_primitives::{Bytes, U64, keccak256};
+use kestrel_chain::testing;
 use serde_json::{Value, json};
 
 use crate::world::{PAYEE, Rpc, World, alice, bob, hex};
@@ -87,4 +88,31 @@ async fn what_is_named_is_kept_and_what_cannot_be_filled_says_why() {
     );
     let poor = rpc.error(FILL, payment(json!({ "from": PAYEE }))).await;
     assert!(poor["message"].as_str().unwrap().contains("insufficient funds"), "{poor}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gap_is_open_until_it_is_final_and_no_later_refusal_repeats_its_name() {
+    let mut params = testing::params();
+    params.limits.sender_open = 2;
+    let (world, rpc) = World::with(params).await;
+    let gap = async || rpc.call(FILL, payment(json!({ "gas": "0x5208" }))).await["gap"].clone();
+    assert_eq!(gap().await, Value::Null);
+    // The chain remembers only two of these by their hashes.
+    let mut names = vec![Value::Null, json!("open")];
+    for extra in 0..5 {
+        let mut tx = testing::unsigned(0, PAYEE.into(), testing::BALANCE, Vec::new());
+        tx.max_priority_fee_per_gas += extra;
+        tx.max_fee_per_gas += extra;
+        world.stores().append(alice().sign(tx));
+        assert_eq!(gap().await, "open");
+        world.finalize(&rpc).await;
+        let name = gap().await;
+        assert!(!names.contains(&name), "{name}");
+        world.finalize(&rpc).await;
+        assert_eq!(gap().await, name);
+        names.push(name);
+    }
+
+    rpc.send(&bob().pay(1, PAYEE, 1)).await;
+    assert_eq!(rpc.call(FILL, payment(json!({ "from": bob().address }))).await["gap"], "open");
 }

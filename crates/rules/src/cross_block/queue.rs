@@ -130,6 +130,10 @@ impl Queue {
         end.map_or(nonce, |end| end.saturating_add(1))
     }
 
+    pub fn has_from(&self, sender: Address, nonce: u64) -> bool {
+        self.senders.get(&sender).is_some_and(|it| it.run_ends.range(nonce..).next().is_some())
+    }
+
     pub fn first_ready(&self) -> Option<&Arc<Tx>> {
         self.ready.first().map(|position| &self.txs[position])
     }

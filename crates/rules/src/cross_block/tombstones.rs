@@ -63,6 +63,8 @@ pub(crate) struct Standing {
 #[derive(Clone, Debug, Default)]
 struct Sender {
     own: Own,
+    /// The XOR of four bytes of each of their hashes. It is no part of any rule.
+    fingerprint: u32,
     floor: Option<PriceFloor>,
     standing: Standing,
 }
@@ -103,6 +105,10 @@ fn own_few(next_nonce: u64) -> u64 {
 }
 
 impl Sender {
+    fn toggle(&mut self, hash: TxHash) {
+        self.fingerprint ^= u32::from_be_bytes(hash.as_chunks().0[0]);
+    }
+
     /// How many of its tombstones take room that all senders share.
     fn shared(&self) -> usize {
         (self.own.len() as u64).saturating_sub(own_few(self.standing.nonce)) as usize
@@ -136,14 +142,20 @@ fn cell(sender: Address) -> usize {
 impl Tombstones {
     pub fn insert(&mut self, tombstone: Tombstone) {
         let Tombstone { sender, nonce, hash, price } = tombstone;
-        self.edit_sender(sender, |sender| sender.own.insert(((nonce, hash), price)));
+        self.edit_sender(sender, |sender| {
+            sender.own.insert(((nonce, hash), price));
+            sender.toggle(hash);
+        });
         self.len += 1;
         self.sum.fold(&("tombstone", tombstone), u16::wrapping_add);
     }
 
     pub fn remove(&mut self, tombstone: Tombstone) {
         let Tombstone { sender, nonce, hash, .. } = tombstone;
-        self.edit_sender(sender, |sender| sender.own.remove((nonce, hash)));
+        self.edit_sender(sender, |sender| {
+            sender.own.remove((nonce, hash));
+            sender.toggle(hash);
+        });
         self.len -= 1;
         self.sum.fold(&("tombstone", tombstone), u16::wrapping_sub);
     }
@@ -231,8 +243,10 @@ impl Tombstones {
         self.sender(sender).map_or(0, |it| it.own.count_at(nonce, 16))
     }
 
-    pub fn count_of(&self, sender: Address) -> u32 {
-        self.sender(sender).map_or(0, |it| it.own.len() as u32)
+    /// Changes with each of the sender's tombstones, and with its floor. A count would stop at the cap.
+    pub fn fingerprint(&self, sender: Address) -> u32 {
+        let of_floor = |it: PriceFloor| (it.price as u32).wrapping_add(it.nonce as u32);
+        self.sender(sender).map_or(0, |it| it.fingerprint ^ it.floor.map_or(0, of_floor))
     }
 
     pub fn has_exactly(&self, &Tombstone { sender, nonce, hash, price }: &Tombstone) -> bool {

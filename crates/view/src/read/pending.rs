@@ -16,7 +16,7 @@ use alloy_primitives::{
     Address,
     map::{HashMap, HashSet},
 };
-use kestrel_chain::{AccountView, Chain, ForecastCursor, ForecastInput, PriceFloor, Step, Tx};
+use kestrel_chain::{AccountView, Chain, ForecastCursor, ForecastInput, Gap, PriceFloor, Step, Tx};
 use kestrel_protocol::{Leg, Position, TxHash};
 use kestrel_rpc_types::{
     cpu::within,
@@ -64,26 +64,24 @@ pub struct PendingAccount {
     /// The nonce from which its transactions are deferred.
     pub deferred_from: Option<u64>,
     pub price_floor: Option<PriceFloor>,
-    /// See [`NextNonce::refusals`].
-    pub refusals: Option<u32>,
+    pub gap: Option<Gap>,
 }
 
 impl PendingAccount {
     pub fn next_nonce(&self) -> NextNonce {
-        NextNonce { nonce: self.account.nonce, refusals: self.refusals }
+        NextNonce { nonce: self.account.nonce, gap: self.gap }
     }
 }
 
 #[derive(Clone, Copy)]
 pub struct NextNonce {
     pub nonce: u64,
-    /// If a refusal has left it free, how many of the sender's refusals the chain remembers.
-    pub refusals: Option<u32>,
+    pub gap: Option<Gap>,
 }
 
 impl From<u64> for NextNonce {
     fn from(nonce: u64) -> Self {
-        Self { nonce, refusals: None }
+        Self { nonce, gap: None }
     }
 }
 
@@ -346,14 +344,12 @@ fn read_accounts(chain: &Chain, addresses: &[Address], reach: Reach) -> Vec<Pend
             let is_unjudged = nonces.get(address).is_some_and(|it| it.contains(&account.nonce));
             if !is_unjudged {
                 let price_floor = pending.price_floor(*address);
-                let refusals = pending.refusals_if_refused(*address, account.nonce);
-                return PendingAccount {
-                    account,
-                    is_partial,
-                    deferred_from,
-                    price_floor,
-                    refusals,
+                let mut unjudged = nonces.get(address).into_iter().flatten();
+                let gap = match unjudged.any(|it| *it > account.nonce) {
+                    true => Some(Gap::Open),
+                    false => pending.gap_at(*address, account.nonce, chain.head()),
                 };
+                return PendingAccount { account, is_partial, deferred_from, price_floor, gap };
             }
             account.nonce += 1;
         }
