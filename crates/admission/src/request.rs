@@ -15,6 +15,7 @@ use std::{
 use kestrel_protocol::Position;
 use parking_lot::Mutex;
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use crate::{Caller, jsonrpc::Library, turns::Turn};
 
@@ -56,7 +57,8 @@ pub(crate) struct Shared {
     pub caller: Caller,
     pub batch_began: Option<Instant>,
     pub waiting: Waiting,
-    pub is_on_socket: bool,
+    /// On a WebSocket, this tells a held call that the socket is about to close.
+    pub socket: Option<CancellationToken>,
     pub library: Library,
     pub has_write: bool,
     pub is_stale: AtomicBool,
@@ -73,7 +75,7 @@ impl Shared {
             caller,
             batch_began: None,
             waiting: Waiting::default(),
-            is_on_socket: false,
+            socket: None,
             library: Library::default(),
             has_write: false,
             is_stale: false.into(),
@@ -120,8 +122,8 @@ impl Request {
 
     /// For the subscription that this call opens, which outlasts its reply and its batch.
     pub fn for_subscription(&self) -> Self {
-        let Shared { caller, is_on_socket, .. } = &*self.shared;
-        Shared { is_on_socket: *is_on_socket, ..Shared::of(caller.clone()) }.into()
+        let Shared { caller, socket, .. } = &*self.shared;
+        Shared { socket: socket.clone(), ..Shared::of(caller.clone()) }.into()
     }
 
     pub fn reading_from(&self, point: ReadPoint) -> Self {
@@ -142,7 +144,7 @@ impl Request {
     pub fn mark_stale(&self) {
         metrics::counter!("kestrel_rpc_stale_reads_total").increment(1);
         self.shared.is_stale.store(true, SeqCst);
-        if self.shared.is_on_socket {
+        if self.is_on_socket() {
             self.connection.is_marked.store(true, SeqCst);
         }
     }
@@ -161,7 +163,15 @@ impl Request {
     }
 
     pub fn is_on_socket(&self) -> bool {
-        self.shared.is_on_socket
+        self.shared.socket.is_some()
+    }
+
+    /// Returns when a held call must be answered, since its WebSocket is about to close.
+    pub async fn answer_due(&self) {
+        match &self.shared.socket {
+            Some(closing) => Box::pin(closing.cancelled()).await,
+            None => std::future::pending().await,
+        }
     }
 
     /// Whether the request may be kept waiting.

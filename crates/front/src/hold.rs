@@ -143,7 +143,7 @@ impl Holds {
             request.leave_turn();
             metrics::counter!("kestrel_rpc_held_calls_total").increment(1);
             let (deadline, mut checked) = (deadline(unfinished.age), self.backend.check_early());
-            while self.passes_by(unfinished, deadline).await {
+            while self.passes_by(request, unfinished, deadline).await {
                 match read(take(&mut checked)).await {
                     Ok(receipt) if receipt.get() != "null" => return Ok(receipt),
                     // One that is queued or deferred stays open in blocks that have passed it.
@@ -176,7 +176,12 @@ impl Holds {
     }
 
     /// Whether a block that may have ended the transaction is committed in time.
-    async fn passes_by(&self, unfinished: Unfinished, deadline: Instant) -> bool {
+    async fn passes_by(
+        &self,
+        request: &Request,
+        unfinished: Unfinished,
+        deadline: Instant,
+    ) -> bool {
         // Watching for that costs more than the rest of a hold, so only `run` does it all the time.
         let is_closed = || {
             let was_closed = self.waiting.lock().was_closed;
@@ -189,7 +194,11 @@ impl Holds {
             waiting if waiting.head_number > unfinished.head_number => return true,
             waiting => waiting.by_position.entry(unfinished.position).or_default().clone(),
         };
-        timeout_at(deadline, passed.cancelled()).await.is_ok() && !is_closed()
+        tokio::select! {
+            biased;
+            () = request.answer_due() => false,
+            passed = timeout_at(deadline, passed.cancelled()) => passed.is_ok() && !is_closed(),
+        }
     }
 
     async fn until_closed(&self) {

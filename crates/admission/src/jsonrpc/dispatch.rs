@@ -110,7 +110,7 @@ impl Server {
             has_write,
             batch_began: (calls.len() > 1).then(Instant::now),
             waiting,
-            is_on_socket: socket.is_some(),
+            socket: socket.map(|it| it.answers_due.clone()),
             library: Library::of(body, caller.is_native),
             ..Shared::of(caller.clone())
         };

@@ -42,6 +42,8 @@ const PING_INTERVAL: Duration = Duration::from_secs(20);
 /// How often a dismissed socket looks for a moment with no request in progress, and for how long.
 const QUIET_POLL: Duration = Duration::from_millis(10);
 const QUIET_WAIT: Duration = Duration::from_secs(15);
+/// Its held calls are then told to end, and get this long.
+const ANSWERING_TIME: Duration = Duration::from_secs(8);
 /// How long a dismissed socket goes on taking requests that may be held.
 const BUSY_TIME: Duration = Duration::from_secs(5);
 const LAST_WORDS_TIME: Duration = Duration::from_secs(1);
@@ -67,6 +69,7 @@ pub(super) struct Socket {
     failure: SetOnce<String>,
     /// Its reader holds this while it takes what has arrived, which may end with a close frame.
     is_open: Mutex<bool>,
+    pub answers_due: CancellationToken,
 }
 
 struct Frame(OpCode, Vec<Bytes>, Option<OwnedSemaphorePermit>);
@@ -105,6 +108,7 @@ pub fn upgrade(
             dismissed_at: OnceLock::new(),
             failure: SetOnce::new(),
             is_open: Mutex::new(true),
+            answers_due: CancellationToken::new(),
         });
         let (reading, writing) = tokio::io::split(TokioIo::new(stream));
         tokio::select! {
@@ -226,7 +230,12 @@ impl Socket {
     /// Returns once every request but the one being read has its answer.
     async fn until_quiet(&self) {
         let (places, began) = (self.server.service.limits.socket_requests, Instant::now());
-        while self.requests.available_permits() + 1 < places && began.elapsed() < QUIET_WAIT {
+        while self.requests.available_permits() + 1 < places
+            && began.elapsed() < QUIET_WAIT + ANSWERING_TIME
+        {
+            if began.elapsed() >= QUIET_WAIT {
+                self.answers_due.cancel();
+            }
             sleep(QUIET_POLL).await;
         }
     }

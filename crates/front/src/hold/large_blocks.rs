@@ -114,7 +114,7 @@ impl Holds {
                     // No commit tells that a transaction has run, so that is polled for.
                     let next = Some(Instant::now() + pause).filter(|_| unfinished.may_be_passed);
                     let next = next.unwrap_or(deadline).min(deadline);
-                    let is_passed = self.passes_by(unfinished, next).await;
+                    let is_passed = self.passes_by(request, unfinished, next).await;
                     if !is_passed && !(next..deadline).contains(&Instant::now()) {
                         break;
                     }

@@ -73,6 +73,7 @@ async fn a_subscription_moves_to_a_node_that_turns_it_away_at_first() {
     let mut heads = front.subscribe("eth", json!(["newHeads"])).await;
     let _second = add_second(&world, &front).await;
     world.stores().feed_is_frozen_for = Some(kestrel_protocol::NodeTag::of("rpc-2"));
+    world.stores().append(alice().pay(0, PAYEE, 1));
     world.finalize(&first).await;
     assert_eq!(heads.next().await["number"], hex(1));
     until(async || front.detail("rpcNodes")["rpc-2"] == "stranded").await;
@@ -99,6 +100,24 @@ async fn a_socket_that_loses_its_subscription_first_answers_the_calls_that_it_ha
     let (answer, ()) = tokio::join!(sending, stopping);
     assert!(matches!(&answer, Err(Error::Call(it)) if it.code() == -32010), "{answer:?}");
     heads.end().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn it_also_answers_a_synchronous_send_that_would_be_held_past_its_close() {
+    let (world, first) = World::start().await;
+    let (front, paid) = (world.front("front-1", 1).await, alice().pay(0, PAYEE, 1));
+    let arrivals = front.subscribe("eth", json!(["newPendingTransactions"])).await;
+    let second = add_second(&world, &front).await;
+    let call = jsonrpsee::rpc_params![&paid.raw, 55_000];
+    let sending = arrivals.socket.request::<Value, _>("eth_sendRawTransactionSync", call);
+    let stopping = async {
+        second.wait_for_status(&paid, "accepted").await;
+        first.stop().await;
+    };
+    let (answer, ()) = tokio::join!(sending, stopping);
+    // If the node stopped during the send itself, that is in doubt.
+    let codes = [4, -32010];
+    assert!(matches!(&answer, Err(Error::Call(it)) if codes.contains(&it.code())), "{answer:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
