@@ -38,7 +38,8 @@ def reconcile(store: Store, node: Node, statements: list[Path], received: int) -
     unfinished = [f"{name} {states[state]}" for name, state, *_ in outcomes if state in states]
     if early := [*undone(spent, receipts), *unfinished]:
         return early
-    payments = [(store.payment(row[0]), receipts.get(row[3] or "")) for row in outcomes]
+    ours = [row for row in outcomes if row[1:3] != ("paid", "already_settled")]
+    payments = [(store.payment(row[0]), receipts.get(row[3] or "")) for row in ours]
     paid = sum(payment.amount for payment, receipt in payments if receipt)
     to_itself = sum(p.amount for p, r in payments if r and r["to"] == wallet.address.lower())
     fees = sum(int(r["gasUsed"], 16) * int(r["effectiveGasPrice"], 16) for r in receipts.values())

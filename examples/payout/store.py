@@ -205,7 +205,9 @@ class Store:
         query = """UPDATE nonces SET spent_by = ? WHERE nonce = ? AND spent_by IS NULL
             RETURNING payment"""
         for (payment_id,) in self.db.execute(query, (final.hash, final.nonce)).fetchall():
-            self.set_state(payment_id, state, reason, final.hash if state == "paid" else None)
+            # With a reason, an earlier file has paid it.
+            is_own = state == "paid" and not reason
+            self.set_state(payment_id, state, reason, final.hash if is_own else None)
 
     def set_state(
         self, payment_id: str, state: str, reason: str | None, paid_by: str | None = None

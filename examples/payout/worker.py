@@ -26,6 +26,8 @@ POLL_S = 0.02
 RETRY_S = 0.5
 GAS = 200_000
 
+Ending = tuple[Copy, str, str | None]
+
 # These reasons are no fault of the payment, so it is sent again. Any other makes it fail.
 BEHIND_ANOTHER = {"earlier_transaction_refused", "nonce_gap"}
 OVER_ALLOWANCE = {"sender_backoff", "sender_quota"}
@@ -198,17 +200,37 @@ class Worker:
             unsettled = (copy for each in groups if not outcome(each, receipts) for copy in each)
             hashes = [copy.hash for copy in unsettled if bool(copy.rejection) == was_rejected]
             receipts |= self.node.news("eth_getTransactionReceipt", hashes)
+        endings = [self.unless_settled(outcome(copies, receipts)) for copies in groups]
         with self.store.transaction():
             if self.node.recovery != self.store.recovery():
                 return  # These receipts and the file may be of different histories.
-            for copies in groups:
-                if ending := outcome(copies, receipts):
+            for copies, ending in zip(groups, endings, strict=True):
+                if ending:
                     self.store.close_nonce(*ending)
                 else:
                     log.warning("nonce %d is spent, but no receipt says how yet", copies[0].nonce)
 
+    def unless_settled(self, ending: Ending | None) -> Ending | None:
+        """A withdrawal that an earlier file has made fails, but must not be made under a new ID."""
+        if not ending or ending[2] not in ("reverted", "already_settled"):
+            return ending
+        payment, wallet = self.store.payment_at(ending[0].nonce), self.store.wallet()
+        if not wallet or not payment.allocation:
+            return ending
+        leg = payment.withdrawal_id(wallet.chain_id, wallet.address)
+        if not (status := self.node.news("kestrel_getWithdrawalStatus", [leg])[leg]):
+            return None
+        if status["status"] != "settled":
+            return ending
+        first = status["transactionHash"]
+        if not (made := self.node.news("eth_getTransactionByHash", [first])[first]):
+            return None
+        terms = (hex(payment.amount), "0x" + payment.call()[1].hex())
+        state = "paid" if (made["value"], made["input"]) == terms else "failed"
+        return ending[0], state, "already_settled"
 
-def outcome(copies: list[Copy], receipts: dict[str, Any]) -> tuple[Copy, str, str | None] | None:
+
+def outcome(copies: list[Copy], receipts: dict[str, Any]) -> Ending | None:
     """The copy that spent a nonce, with the payment's new state and the reason for a failure."""
     final, fault = None, None
     for copy in copies:

@@ -29,7 +29,7 @@ class OnDevnet(unittest.TestCase):
     @classmethod
     def setUpClass(cls) -> None:
         cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
-        flags = ["--wallets", "4", "--block-time", "200ms", "--proof-latency", "300ms"]
+        flags = ["--wallets", "5", "--block-time", "200ms", "--proof-latency", "300ms"]
         cls.net = cls.enterClassContext(devnet.start(cls.folder / "devnet", flags))
 
     def example(self, wallet: int) -> Example:
@@ -115,6 +115,18 @@ class OnDevnet(unittest.TestCase):
         ]:
             statement.write_text(text.replace(row, doctored))
             self.assertIn(complaint, example.run("reconcile", statement).stderr)
+
+    def test_a_withdrawal_that_a_lost_file_has_made_is_not_called_failed(self) -> None:
+        lost = Example(self.folder, self.net.urls[0], 4)
+        allocation = allocate(self.net, lost.account.address, "live", 10**18)
+        same, other = (Payment(name, RECIPIENT, 5, allocation) for name in ("same", "other"))
+        for nonce, payment in enumerate([same, replace(other, amount=6)]):
+            self.send_until_final(self.sign(lost, payment, nonce))
+        example = self.example(4)
+        Store(example.db).add([same, other])
+        ends = {"same": ("paid", "already_settled"), "other": ("failed", "already_settled")}
+        self.assertEqual(self.pay(example), ends)
+        example.output("reconcile")
 
     def test_an_old_copy_of_the_file_pays_nothing(self) -> None:
         example = self.example(3)
