@@ -209,11 +209,12 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | [a-gate-steered-by-delay](a-gate-steered-by-delay.md) | Shed a send for the cost of its hash, when the time to append or to execute would be too long. Light callers pass a full gate. |  |
 | [a-header-for-web3](a-header-for-web3.md) | Leave the latest block's hashes out only at a URL that asks for it. | [wallets-beside-large-blocks](wallets-beside-large-blocks.md) |
 | [a-lost-site-and-a-sudden-load](a-lost-site-and-a-sudden-load.md) | The election after a lost site took under a second, and replication to the distant voter took the rest. The gate excuses no pause at the start of a load. Neither was changed. | [warm-connections](warm-connections.md), for the slow link |
+| [a-payer-that-may-be-on-a-copy](a-payer-that-may-be-on-a-copy.md) | A new `Payer` bounds the nonces of the attempts that its store may lack, and trusts the store once its own attempts have finally taken all below that. |  |
 | [a-private-chain](a-private-chain.md) | Tokens and rights decide what each wallet and bank can read. |  |
 | [a-proxys-connection-is-many-clients](a-proxys-connection-is-many-clients.md) | The port resets streams and keeps an account for each client of a proxy, and HAProxy speaks HTTP/1.1 to it. |  |
 | [a-request-for-a-few-microseconds](a-request-for-a-few-microseconds.md) | The port speaks HTTP/2 itself, a connection counts its own reserve, and a front gathers reads of accounts. |  |
 | [a-result-before-the-block](a-result-before-the-block.md) | Report the pending block's results as events, and take one back only when execution fails to repeat it. |  |
-| [a-stock-watcher-after-a-restore](a-stock-watcher-after-a-restore.md) | A stock viem watcher at `/wallet` skips events after a restore, and each answer that a node could give it costs more than it mends, so the bug stays open. |  |
+| [a-stock-watcher-after-a-restore](a-stock-watcher-after-a-restore.md) | A node can keep stock viem from skipping events and from taking another payment's receipt, but each remedy breaks it in plain use, so both stay as limits. |  |
 | [a-subscriber-that-catches-up](a-subscriber-that-catches-up.md) | `outcomes` can list only some senders, and a node keeps the lists of its last large blocks in memory. |  |
 | [a-verdict-never-changes](a-verdict-never-changes.md) | `settle` and `pay` are one pure state machine in each language, which ends only on what can never change. |  |
 | [an-rpc-node-behind-fronts](an-rpc-node-behind-fronts.md) | An rpc node leaves signatures to the log, overlaps its index's cache misses, and sends a front each long message once. |  |
@@ -641,24 +642,30 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A batch went on past a send that it had left in doubt](bugs/a-batch-went-on-past-a-send-in-doubt.md) (overturned by: [a-batch-is-judged-in-order](a-batch-is-judged-in-order.md))
 - [A blocked sender's refusal could not be traced or simulated](bugs/a-blocked-sender-in-traces-and-simulations.md)
 - [A payment that a Python wallet had built ignored `with_deadline`](bugs/a-built-payment-ignored-its-deadline.md)
+- [A closing WebSocket cut a held send](bugs/a-closing-socket-cut-a-held-send.md)
 - [A closing socket dropped its calls](bugs/a-closing-socket-dropped-its-calls.md)
 - [A confirmer was approved after its verifier had gone](bugs/a-confirmer-was-approved-unchecked.md)
 - [Traces omitted a constructor's self-destruct](bugs/a-constructors-self-destruct.md)
 - [A copied store paid an unseen attempt again](bugs/a-copied-store-paid-an-unseen-attempt-again.md)
+- [A copied store paid twice behind its own refusal](bugs/a-copy-paid-twice-behind-its-own-refusal.md)
 - [A cut-off rpc node served undone blocks after a forced recovery](bugs/a-cut-off-node-missed-a-recovery.md)
 - [A node that was cut off rejected sends by old rules](bugs/a-cut-off-node-rejected-by-old-rules.md) (overturned by: [a-batch-is-judged-in-order](a-batch-is-judged-in-order.md))
 - [The pending nonce missed a delegated wallet's creation](bugs/a-delegated-wallets-deferred-creation.md)
 - [A state diff hid a revoked delegation](bugs/a-diff-hid-a-revoked-delegation.md)
 - [A drain failed calls](bugs/a-drain-failed-calls.md)
-- [A failover paid again an attempt that was on its way](bugs/a-failover-paid-an-attempt-on-its-way.md)
+- [A failed poll on a WebSocket ended ethers' process](bugs/a-failed-poll-on-a-socket-ended-ethers.md)
+- [A failover paid again an attempt that was on its way](bugs/a-failover-paid-an-attempt-on-its-way.md) (overturned by: [a-payer-that-may-be-on-a-copy](a-payer-that-may-be-on-a-copy.md))
 - [viem's watcher lost events behind a balancer](bugs/a-filter-behind-a-balancer.md)
 - [A filter skipped events after a WebSocket's close](bugs/a-filter-skipped-events-after-a-websockets-close.md)
 - [A front that lost its rpc nodes doubted a whole held request](bugs/a-front-doubted-a-whole-held-request.md)
+- [A front ended a subscription that it could have moved](bugs/a-front-ended-a-subscription-that-could-move.md)
 - [A front took back a status](bugs/a-front-took-back-a-status.md)
 - [A front took back `expired`](bugs/a-front-took-back-expired.md)
 - [A full log left gaps in a batch](bugs/a-full-log-left-gaps-in-a-batch.md) (overturned by: [a-batch-is-judged-in-order](a-batch-is-judged-in-order.md))
 - [A wallet that had just been funded was told that it had no funds](bugs/a-funded-wallet-had-insufficient-funds.md)
 - [A gateway's key locked wallets out of a private chain](bugs/a-gateways-key-locked-wallets-out.md)
+- [A Go program that named itself was taken for viem](bugs/a-go-program-was-taken-for-viem.md)
+- [A half-copied folder paid again](bugs/a-half-copied-folder-paid-again.md)
 - [A client that read no replies kept the door full](bugs/a-hoarder-held-the-door.md)
 - [A lag took back the result of a transaction that had waited](bugs/a-lag-took-back-a-result.md)
 - [A lapse of rights spent a `Payer`'s IDs](bugs/a-lapse-of-rights-spent-a-payers-ids.md)
@@ -669,7 +676,9 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [Slow syncs, or a lack of CPU, failed reads of the pending state](bugs/a-node-that-could-keep-up-said-it-was-behind.md)
 - [A passing doubt failed the comparison of batches](bugs/a-passing-doubt-failed-the-comparison-of-batches.md)
 - [A pause of the node made filters skip](bugs/a-pause-made-filters-skip.md)
+- [A payer needed the archive to start](bugs/a-payer-needed-the-archive-to-start.md)
 - [A `Payer` paid a mistyped address](bugs/a-payer-paid-a-mistyped-address.md)
+- [A payer said `paid` of a payment that a restore had undone](bugs/a-payer-said-paid-of-an-undone-payment.md)
 - [A `Payer`'s store forgot, or misled](bugs/a-payers-store-forgot-or-misled.md)
 - [A payment timed out while it waited for its place](bugs/a-payment-timed-out-before-its-place.md)
 - [A filter of pending transactions skipped hashes](bugs/a-pending-filter-skipped-hashes.md)
@@ -697,6 +706,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A test of resends raced the log](bugs/a-test-of-resends-raced-the-log.md)
 - [A trace lacked a delegation's refund](bugs/a-trace-lacked-a-delegations-refund.md)
 - [A `kestrelWallet` left the ID out](bugs/a-wallet-left-the-id-out.md)
+- [A watcher lost its filter in a rolling restart](bugs/a-watcher-lost-its-filter-in-a-rolling-restart.md)
 - [A watcher that began in an outage missed events](bugs/a-watcher-that-began-in-an-outage-missed-events.md)
 - [A node that raised an alarm died of SIGPIPE](bugs/an-alarmed-node-died-of-sigpipe.md)
 - [An election ended an edit after its `closesBy`](bugs/an-election-ended-an-edit-late.md)
@@ -747,6 +757,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [`reopen` gave revived tokens back in silence](bugs/reopening-without-a-record.md)
 - [A request that could never apply exited with 0](bugs/requests-that-could-never-apply.md)
 - [A lagging node misjudged sends](bugs/sends-at-a-lagging-node.md)
+- [`settle` called two payments with no ID paid](bugs/settle-called-two-payments-with-no-id-paid.md)
 - [`settle` gave no verdict beside a node that had it](bugs/settle-gave-no-verdict-beside-a-node-that-had-it.md)
 - [`settle` said `paid` twice for one payment](bugs/settle-said-paid-twice-for-one-payment.md)
 - [Subscriptions skipped final refusals](bugs/skipped-refusals.md)
@@ -766,6 +777,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [The only rpc node gave old answers when it was cut off](bugs/the-only-rpc-node-was-cut-off.md)
 - [The operator had the participants' keys](bugs/the-operator-had-participants-keys.md) (overturned by: [init-holds-no-secret](init-holds-no-secret.md), which ends what stayed open)
 - [The order of lost records bound new transactions](bugs/the-order-of-lost-records-bound-new-ones.md)
+- [The payout example called a settled withdrawal failed](bugs/the-payout-example-called-a-settled-withdrawal-failed.md)
 - [The quota turned away the transfer that is always taken](bugs/the-quota-and-the-gap.md)
 - [The sixth repeat of a payment got a hash](bugs/the-sixth-repeat-got-a-hash.md)
 - [The viem example failed for a withdrawal that settled](bugs/the-viem-example-gave-up-its-wait.md)
@@ -778,6 +790,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [Upgrading from the real release 0.4.0](bugs/upgrading-from-the-real-0-4.md)
 - [viem called a lost payment a success](bugs/viem-called-a-lost-payment-a-success.md)
 - [viem called a refused payment a success](bugs/viem-called-a-refusal-a-success.md)
+- [viem's watchers of blocks were silent after a restore](bugs/viems-block-watchers-were-silent-after-a-restore.md)
 - [web3.py estimated on a state that lacked the sender's last transactions](bugs/web3-estimates-at-latest.md)
 - [What the fixes of release 0.5 cost together](bugs/what-the-fixes-of-release-0-5-cost.md)
 

@@ -48,9 +48,9 @@ Each nonce's record names the nonce below which all were known to be final and t
 All of this applies only with `firstNonce`.
 
 - A payer's second payment waits until its first is final.
-- A `not paid` before any payment is final waits until `acceptWithinMs` after the start. So does a later program's first look at that verdict, for up to a proof on a busy wallet.
+- A `not paid` before any payment is final waits until `acceptWithinMs` after the start. In a stall it waits for the refusal's block, even if the payment has `expired`. A later program's first look at that verdict waits too, for up to a proof on a busy wallet.
 - A start on a freed nonce waits for the refusal to be final, and for 60 s in place of 90. The first start after a recovery waits 60 s.
-- Each payment has one more call, for the final nonce, and one more read of the store. COSTS
+- Each payment has one more call, for the final nonce, and one more read of the store.
 - A fill costs the node one more lookup, and each sender with tombstones has 4 more bytes.
 
 ## What is left

@@ -13,4 +13,4 @@ It also refuses to sign into a hole among one ID's records, and stops reading th
 
 **Tests.** "a copy of a folder that lacks an early payment's files pays nothing" and the test after it, in `tests/clients/stores.test.ts`. The [search](../a-payer-that-may-be-on-a-copy.md) has such copies too.
 
-**Cost.** The first start in a copied folder, or in one that an earlier release wrote, reads three files for each payment. WALK
+**Cost.** The first start in a copied folder, or in one that an earlier release wrote, reads three files for each payment.

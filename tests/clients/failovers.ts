@@ -194,6 +194,8 @@ class World {
     switch (method) {
       case "kestrel_checkHead":
         return { genesis: "0x9e" };
+      case "kestrel_getRecovery":
+        return toHex(chain.recovery);
       case "eth_getTransactionCount":
         return toHex(second === "pending" ? nonce : chain.paid.length);
       case "kestrel_getTransactionStatus":

@@ -109,6 +109,20 @@ for (const library of ["viem", "web3"] as const) {
     assert.deepEqual([...ends, await received()], ["StoreIsBehind", 1]);
   });
 
+  test(`${library}: after a recovery, a saved \`paid\` stands only if its payment does`, async (t) => {
+    const { pay, transfer, received } = await newWallet();
+    assert.deepEqual(await pay(library, [transfer("a")]), ["paid"]);
+    const recovered = (answerToSend?: () => Response) =>
+      serve(t, (asked) => {
+        if (asked.method === "kestrel_getRecovery") return result("0x1");
+        return isSend(asked) && answerToSend ? answerToSend() : forward(net.url, asked);
+      });
+    assert.deepEqual(await pay(library, [transfer("a")], await recovered()), ["paid"]);
+    const taken = () => failure(-32003, "nonce too low", { reason: "nonce_too_low" });
+    const ends = await pay(library, [transfer("a")], await recovered(taken));
+    assert.deepEqual([...ends, await received()], ["nonce_too_low", 1]);
+  });
+
   test(`${library}: a store opens while block 0 is out of reach, and at a node that has only that`, async (t) => {
     const { pay, transfer } = await newWallet();
     const noArchive = await serve(t, (asked) =>

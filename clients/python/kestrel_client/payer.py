@@ -18,7 +18,7 @@ from kestrel_client.connection import Connection, as_hex
 from kestrel_client.entries import ACCEPT_WITHIN_S, accept_before
 from kestrel_client.errors import CallersError, Code, KestrelError, NodeError
 from kestrel_client.forks import PerProcess
-from kestrel_client.machine import Entry, Event, State, held, paying
+from kestrel_client.machine import Entry, Event, State, held, paying, settling
 from kestrel_client.nonces import Look, Nonces, StoreIsBehind, moved
 from kestrel_client.outcomes import POLL_S
 from kestrel_client.reasons import PASSING, Reason
@@ -55,6 +55,8 @@ class Order:
         # See `Look`.
         self.quiet_ms = began_ms + self.within_ms
         self.genesis: str | None = None
+        # Whatever it hears is true under this recovery number, or a later one.
+        self.recovery = 0
         # It has the wallet's lock while it is its turn to take a nonce.
         self.turn = ExitStack()
 
@@ -114,8 +116,9 @@ class Payer:
         """Makes the payment, unless it has been made.
 
         After `unknown`, call it again with the same ID. The other two verdicts are for good, so an
-        ID that is `not paid` never pays. It raises only for a bad argument, such as `IdReused` or
-        `WrongStore`, or an error of the store or the account. That is as `unknown`.
+        ID that is `not paid` never pays. Only a recovery can undo `paid`, and a call after one
+        tells whether it has. It raises only for a bad argument, such as `IdReused` or `WrongStore`,
+        or an error of the store or the account. That is as `unknown`.
         """
         self._began_ms = self._began_ms or now_ms()
         order = Order(id, self._account.address, terms, self._began_ms)
@@ -133,6 +136,10 @@ class Payer:
             self._owner.check_chain(genesis := entry.pop("genesis", None), ask)
             if not genesis and "blockNumber" in entry:
                 self._owner.check_paid(entry["hash"], ask)
+            recovery = entry.pop("recovery", 0)
+            was_paid = state.action == "read" and "blockNumber" in entry
+            if was_paid and int(ask("kestrel_getRecovery"), 16) != recovery:
+                return Event("stored", self._settle_again(order, key))
             if (quiet_ms := entry.pop("quietMs", None)) and self._nonces:
                 self._outwait_unseen(order, self._nonces, quiet_ms)
             return Event("stored", entry)
@@ -143,6 +150,7 @@ class Payer:
             case "read":
                 if state.place == 0:
                     order.genesis = self._owner.check(ask)
+                    order.recovery = self._connection._recovery
                 return stored(self._store.get(key))
             case "sign":
                 if not (turn := self._turn.get()).acquire(timeout=order.left_s):
@@ -158,7 +166,12 @@ class Payer:
                 outbid = None if state.outbid is None else int(state.outbid)
                 return Event("signed", self._sign(order, key, outbid))
             case "save":
-                own = {"terms": order.terms, "genesis": order.genesis, **held(state)}
+                own = {
+                    "terms": order.terms,
+                    "genesis": order.genesis,
+                    "recovery": order.recovery,
+                    **held(state),
+                }
                 # The ending is saved at once, so that nobody signs while it is withheld.
                 if "reason" in own and self._nonces and not self._nonces.is_whole:
                     own["quietMs"] = order.quiet_ms
@@ -167,6 +180,16 @@ class Payer:
                 self._owner.check(ask)
                 return stored(record)
         return None
+
+    def _settle_again(self, order: Order, key: str) -> Entry:
+        """A recovery may have undone it. Its bytes may run again, but the ID signs no others."""
+        attempt = order.parse(str(self._store.get(moved(key, -1))))
+        end = self._connection._run(settling(attempt), order.until, lambda _: None)
+        if end.verdict == "unknown":
+            raise KestrelError(f"a recovery may have undone it: {end.cause}") from end.cause
+        if end.verdict == "paid":
+            return {"hash": end.hash, "blockNumber": str(end.block_number)}
+        return {"hash": end.hash, "reason": end.reason, "rejection": end.rejection}
 
     def _ask(self, order: Order, method: str, *params: object) -> Any:
         return self._connection.request(method, params, timeout_s=order.left_s)

@@ -4,7 +4,7 @@
 import type { Connection, Settling } from "./connection.ts";
 import { ACCEPT_WITHIN_MS, acceptBefore } from "./entries.ts";
 import { CallersError, Code, type Hex, KestrelError, NodeError } from "./errors.ts";
-import { type Entry, type Event, type State, paying } from "./machine.ts";
+import { type Attempt, type Entry, type Event, type State, paying, settling } from "./machine.ts";
 import { type Ask, type Look, Nonces, StoreIsBehind, moved } from "./nonces.ts";
 import { POLL_MS } from "./outcomes.ts";
 import { PASSING, type Reason } from "./reasons.ts";
@@ -59,8 +59,17 @@ interface Order extends Paying {
   /** See `Look`. */
   quietMs: number;
   genesis?: Hex;
+  /** Whatever it hears is true under this recovery number, or a later one. */
+  recovery?: number;
   /** It has this while it is its turn to take a nonce. */
   endTurn?: () => void;
+}
+
+/** What a record has besides its entry and its terms. */
+interface Saved {
+  genesis?: Hex;
+  recovery?: number;
+  quietMs?: number;
 }
 
 interface Filled {
@@ -108,7 +117,8 @@ export class Payer {
 
   /**
    * Makes the payment, unless it has been made. After `unknown`, call it again with the same ID. The
-   * other two verdicts are for good, so an ID that is `not paid` never pays.
+   * other two verdicts are for good, so an ID that is `not paid` never pays. Only a recovery can undo
+   * `paid`, and a call after one tells whether it has.
    *
    * It throws only for a bad argument, or an error of the store or the account. That is as `unknown`.
    *
@@ -135,10 +145,14 @@ export class Payer {
     const [key, nonces] = [`${place} ${id}`, this.#nonces];
     const stored = async (record?: string): Promise<Event> => {
       if (record == null) return { type: "stored", entry: null };
-      const { genesis, quietMs, ...entry } = parse(order, record);
+      const { genesis, quietMs, recovery = 0, ...entry } = parse(order, record);
       await inTime(this.#owner.checkChain(genesis, signal));
       if (!genesis && "blockNumber" in entry)
         await inTime(this.#owner.checkPaid(entry.hash!, signal));
+      if (action === "read" && "blockNumber" in entry) {
+        const isUndoable = Number(await this.#asker(order)("kestrel_getRecovery")) !== recovery;
+        if (isUndoable) return { type: "stored", entry: await this.#settleAgain(order, key) };
+      }
       if (quietMs && nonces)
         await whileWary(this.#outwaitUnseen(order, nonces, quietMs), nonces, signal);
       return { type: "stored", entry };
@@ -147,6 +161,7 @@ export class Payer {
     switch (action) {
       case "read":
         if (place === 0) order.genesis = await inTime(this.#owner.check(signal));
+        order.recovery ??= this.connection.recovery;
         return stored(await inTime(this.store.get(key)));
       case "sign": {
         await this.#takeTurn(order);
@@ -160,13 +175,24 @@ export class Payer {
       case "save": {
         // The ending is saved at once, so that nobody signs while it is withheld.
         const quietMs = "reason" in entry! && nonces && !nonces.isWhole ? order.quietMs : undefined;
-        const own = JSON.stringify({ terms, genesis: order.genesis, quietMs, ...entry });
+        const { genesis, recovery } = order;
+        const own = JSON.stringify({ terms, genesis, recovery, quietMs, ...entry });
         const record = await inTime(this.store.add(key, own));
         // It counts only if the volume had not gone when it was written.
         await inTime(this.#owner.check(signal));
         return stored(record);
       }
     }
+  }
+
+  /** A recovery may have undone the payment. Its bytes may run again, but the ID signs no others. */
+  async #settleAgain(order: Order, key: string): Promise<Entry> {
+    const record = await unlessAborted(this.store.get(moved(key, -1)), order.signal);
+    const end = await this.connection.run(settling(parse(order, record!) as Attempt), order.signal);
+    if (end.verdict === "unknown") throw end.cause;
+    const { hash } = end;
+    if (end.verdict === "paid") return { hash, blockNumber: `${end.blockNumber}` };
+    return { hash, reason: end.reason, rejection: end.rejection };
   }
 
   #takeTurn(order: Order) {
@@ -271,7 +297,7 @@ function faultIn(error: unknown): Reason | undefined {
   return reason ?? (isShort ? "insufficient_funds" : "estimate_failed");
 }
 
-function parse({ id, terms }: Order, record: string): Entry & { genesis?: Hex; quietMs?: number } {
+function parse({ id, terms }: Order, record: string): Entry & Saved {
   const { terms: saved, ...entry } = JSON.parse(record);
   if (Object.entries(terms).some(([name, it]) => saved[name] !== it)) throw new IdReused(id);
   return entry.signed ? { ...entry, hash: hashOf(entry.signed) } : entry;
