@@ -270,11 +270,11 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 
 | Entry | Summary | Overturned by |
 | --- | --- | --- |
-| [a-caught-failure-after-a-restore](a-caught-failure-after-a-restore.md) | A call that succeeded runs again after a restore and may pay where it had not. This stays open, since each remedy would refuse payments that were final. |  |
+| [a-caught-failure-after-a-restore](a-caught-failure-after-a-restore.md) | A block's record has a digest of each call that could hide a failure. After a restore, a call whose effects would differ fails, and spends its nonce. |  |
 | [a-lease-from-the-archive](a-lease-from-the-archive.md) | A group serves only under a lease from either store, and a takeover waits it out. It replaces six guards against old hosts. |  |
 | [a-manual-for-newcomers](a-manual-for-newcomers.md) | The manual has six parts by reader, CI runs the guides' own commands, and tables are generated. |  |
 | [a-quick-devnet](a-quick-devnet.md) | Run the real roles with 20 ms blocks, and let the log rest while nothing is open. |  |
-| [a-recovery-refuses-what-it-cannot-prove](a-recovery-refuses-what-it-cannot-prove.md) | Ending a review expires every old record, but for an unbroken run of blocks that are proved to have been final. It is built for chains with deadlines, and the remaining steps are listed. |  |
+| [a-recovery-refuses-what-it-cannot-prove](a-recovery-refuses-what-it-cannot-prove.md) | Ending a review expires every old record, but for an unbroken run of blocks that are proved to have been final. It holds on every chain. |  |
 | [a-report-could-hide-a-refusal](a-report-could-hide-a-refusal.md) | Reports of refusals only add, and only Harrowgate's own record rules a block out. Only the operator can say where a lost history ended, and a review searches the first store when the second is gone. |  |
 | [a-second-officer](a-second-officer.md) | An approver from genesis agrees to each pay-in and pay-out, and the audit reads all statements up to one moment. | Its lost token, and upgraded chains: [appointing-an-officer](appointing-an-officer.md) |
 | [a-second-store](a-second-store.md) | Decay is bounded by the age of the oldest check, and mended from a second store. |  |
@@ -378,7 +378,9 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A segment that was cut short at a restore could not be put back](bugs/a-cut-segment-could-not-be-put-back.md)
 - [A drill, or a restore that was given up, took over the archive](bugs/a-drill-took-over-the-archive.md)
 - [A dry run, or a start that failed, converted an earlier release's folder](bugs/a-dry-run-converted-the-folder.md)
+- [One failed read voided a review's grant in silence](bugs/a-failed-read-voided-the-grant.md)
 - [A final call at the end of a restored log expired](bugs/a-final-call-at-the-end-of-a-restored-log-expired.md)
+- [A restore expired a payment that first became final after a forced log](bugs/a-final-payment-expired-behind-a-forced-log.md)
 - [A forced ledger sent the second store nothing](bugs/a-forced-ledger-sent-the-second-store-nothing.md)
 - [After a forced recovery of the log, a block was dated ahead](bugs/a-forced-log-dated-a-block-ahead.md)
 - [A forced log let an expired payment run](bugs/a-forced-log-let-an-expired-payment-run.md)
@@ -411,7 +413,9 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [After a restore, rpc nodes overwrote the archive's index](bugs/a-restore-rewrote-the-index.md)
 - [A restore took a folder that had lost only its manifest](bugs/a-restore-took-a-folder-without-its-manifest.md)
 - [The `restored` update had the backup's time](bugs/a-restored-update-had-the-backups-time.md)
-- [A reverted withdrawal settled after a restore](bugs/a-revert-succeeded-after-a-restore.md)
+- [A reverted withdrawal settled after a restore](bugs/a-revert-succeeded-after-a-restore.md) (overturned by: [a-revert-took-later-final-payments-with-it](bugs/a-revert-took-later-final-payments-with-it.md), as to the refusal)
+- [After a restore, a revert took its sender's later final payments with it](bugs/a-revert-took-later-final-payments-with-it.md)
+- [A review could not get past its activation](bugs/a-review-could-not-activate.md)
 - [A review read the place that the archive had left](bugs/a-review-read-the-place-that-the-archive-had-left.md)
 - [A review skipped pieces that it could not read](bugs/a-review-skipped-unreadable-pieces.md)
 - [A revived token revoked for good](bugs/a-revived-token-revoked-for-good.md)
@@ -472,9 +476,11 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [The archive could not prove its last commit](bugs/the-archive-could-not-prove-its-last-commit.md)
 - [Any segment with the right end was taken at the boundary with 0.1.0](bugs/the-boundary-with-the-first-release.md)
 - [The carry-over guessed the results of lost acts](bugs/the-carry-over-guessed-results.md)
+- [The index of wallets waited for good for a lost archive](bugs/the-index-of-wallets-waited-for-a-lost-archive.md)
 - [The second store got nothing while the first was away](bugs/the-second-store-got-nothing-while-the-first-was-away.md)
 - [The second store had no records of refusals](bugs/the-second-store-had-no-refusals.md)
 - [A restore ignored the second store's newest pieces](bugs/the-second-stores-newest-pieces.md)
+- [Refused bytes with an acceptBefore ran after a quick restore](bugs/timed-bytes-ran-after-a-quick-restore.md)
 - [A restore asked for a history after two recoveries that lost nothing](bugs/two-forks-without-the-archive.md)
 - [Two tests of forced recovery could fail with nothing wrong](bugs/two-recovery-tests-failed-now-and-then.md)
 - [Undoing a restore told no client](bugs/undoing-a-restore-was-silent.md)

@@ -1,7 +1,7 @@
 # A recovery refuses what it cannot prove
 
 - **Topic:** Operating
-- **Summary:** Ending a review expires every old record, but for an unbroken run of blocks that are proved to have been final. It is built for chains with deadlines, and the remaining steps are listed.
+- **Summary:** Ending a review expires every old record, but for an unbroken run of blocks that are proved to have been final. It holds on every chain.
 
 ## The problem
 
@@ -20,7 +20,7 @@ A model tried every history of two transactions and two recoveries, with any rec
 | **Refuse all that is old, but for a proved run of blocks** | 98,424 | Caught | Nothing | All four |
 | The same, by hash and only for the same result | 91,993 | Nothing | Nothing | All four |
 
-The second voids every final payment of the lost period. The fourth needs a digest of each call's effects, which is step 4 below. Demanding the same block hash cannot work: the first new block names the recovery, and one lost top-up would void every later payment.
+The second voids every final payment of the lost period. The fourth needs a digest of each call's effects, which [came later](a-caught-failure-after-a-restore.md), for calls alone. Demanding the same block hash cannot work: the first new block names the recovery, and one lost top-up would void every later payment.
 In the model, trusting an unproved head, using an older history and skipping the wait each brought a bug back. The last column cannot be emptied, since bytes of which no record survives look exactly like a new payment.
 
 The rule has four parts.
@@ -32,7 +32,7 @@ The rule has four parts.
 
 ## What is built
 
-Parts 1 to 3 hold under `Fork::Grants`, on a chain that has deadlines or whose lost history had them. One that had turned them off before the restored head counts as having none. A fenced chain does not reopen below version 7.
+Parts 1 to 3 hold under `Fork::Grants`. No chain reopens below version 7, but for a devnet from before release 0.4.0, which has no second officer to take it past version 5. Part 4 is a check at admission.
 
 | Where | Job |
 | --- | --- |
@@ -50,7 +50,6 @@ Each piece's name is about 90 characters longer. No hot path has changed.
 
 - **A position needs a time from the same block.** We first bounded the spared records by the proof's time and the clocks' skew. Seed 21 of the simulation then expired a final payment, since the log's clock had been further ahead. The bound is now the later of that time and the block's own timestamp.
 - **"The last history that was open" has to be inferred.** Counting only the very last one would void every final payment whenever an operator repeats a restore. So a history counts as open once any source shows a block that it made, and it counts at all only if Harrowgate's own word names it. One that opened and left no trace is covered only by `--confirm-end`.
-- **A chain that has turned its deadlines off still has a mark.** We first fenced every chain that had one, and would have expired the payments in flight on chains that promise to wait. The search now asks whether any limit of the lost period could reach past the head.
 - **A follower that lies can still fill a hole** with an empty record, if nobody else has that block's. It cannot lengthen the run, or void it by inventing a history.
 
 ## How it is tested
@@ -66,38 +65,40 @@ A model that had not written the change tried it on real processes, and showed t
 [a payment that a forced log had lost](bugs/a-backup-brought-back-what-a-forced-log-had-lost.md), [a call that waited where the log ended](bugs/a-final-call-at-the-end-of-a-restored-log-expired.md) and [a resend during the review](bugs/a-resend-during-the-review-expired.md).
 By our reading the first two are older than the fence, and the third came with it.
 
-## The steps that remain
+## From chains with deadlines to every chain
 
-Each can land by itself, in this order. A chain that is restored at version 5 or 6, and has no deadlines, still reopens by that version's rules until the first.
-
-1. **Fence every chain.** This was built and then held back: see below.
-2. **The wait.** It need not be 65 s for everybody. Old bytes have an `acceptBefore` below the time at which the old hosts stopped, plus the packages' 60 s and the skew. Rejecting just those holds new sends back for the skew alone, and stock wallets not at all. That time is the end of the lease's takeover, and not `forced_s`.
-3. **A revert comes back as a failure that spends its nonce.** Today it is refused if it would succeed, which takes its sender's later final payments with it. `Executor::install` can raise the nonce, but past state, traces and the outside EVM all replay included transactions, and must learn the rule too.
-4. **A digest of each call's effects,** which ends [the caught failure](a-caught-failure-after-a-restore.md). It must cover the coin that a call moved as well as its logs, and receipts do not have that. Gas is no stand-in, since a payment of coin costs the same whether or not it fails. At 30,000 calls a second the digests take 1 MB a second, so they need a journal and a list of their own, or they would push real refusals out.
-5. **List once too.** The list of refusals still grows at each search, so a refusal of a block that was rebuilt can be listed before the archive shows its rival. With the fence on every chain, a forced ledger needs only the granted blocks' hashes, and no consent.
-
-## The fence on every chain, and why it is not merged
-
-The branch `recovery-fence` has it, in about 120 lines, and deletes the test for whether a lost history had deadlines. No chain reopens below version 7 there, but for a devnet from before release 0.4.0, which has no second officer to take it past version 5.
+The fence was first built only where there were deadlines, since the mark was there already. Extending it deleted the test for whether a lost history had had a limit, the followers' marks that served that test, the refusal of a first limit during a review, and the rule by which version 5 reopened once every token was new.
 
 | What stood in the way | What we did |
 | --- | --- |
-| Nothing keeps Harrowgate's clock near the log's on a chain with no limit. | The search asks the log for its time, and the grant carries the difference. The log's report would not do, since it may come while the ledger is at version 6. |
+| Nothing keeps Harrowgate's clock near the log's on a chain with no limit. | The search asks the log for its time, and the grant carries the difference. The log's report would not do, since it may come while the ledger is at version 6. If the log is silent, the two clocks are taken to agree, so that banks need not wait for it. |
 | A mark would give the chain cut-offs, orders and searches after a forced log for good. | The ledger forgets the fence once a block has committed that began past it. |
-| Such a chain takes sends during a review. | We put the fence where the review began. **That was the mistake.** |
+| Such a chain took sends during a review. | We first put the fence where the review began, and **that was a mistake.** |
 
-A new seeded search with no limit and 15% of the evidence lost passed. The whole suite then failed 21 tests of real processes.
-
-| Tests | Where they stand on the branch |
-| --- | --- |
-| Those that restore an earlier release's backup or archive, in `leaving_version_*`, `upgrading`, `converting` and `lost_objects` | They pass, once. They now activate first, and three expect the payments in flight to expire. No second reader has seen those changes. |
-| `a_refusal_outlasts_every_disk_although_its_commit_was_not_archived` | It passes, and now expects `expired` where it saw `refused_before`. |
-| `the_archive_alone_keeps_an_expiry_when_a_recovery_undoes_the_limit` | It needs the same change. |
-| One of `losing_disks::a_site_is_lost…` | It fails when a payment happens to be in flight at the recovery, since that expires. Others may do so too. |
-
-A model then tried it on real processes. A wallet sent a final payment again during a review, the ledger was forced once more before that review ended, and the second fence expired the payment for good. Chains with no deadlines do not have that bug today, so we held the change back. By our reading, a chain whose limit was first set in the lost period has it already.
-
+A model tried that form on real processes. A wallet sent a final payment again during a review, the ledger was forced once more before that review ended, and the second fence expired the payment for good.
 Keeping the first review's start would not be safe. The ledger may have reopened in between, and been forced back to a disk from before that, and nothing can prove that it had not.
-The remedy is the one that chains with deadlines have: **take no new send during a review, on any chain, and put the fence at the reopening.** The heartbeat must then say that Harrowgate is closed, and the tests that send during a review must change. That also makes it needless to refuse [a first limit during a review](bugs/a-resend-during-the-review-expired.md).
+So **no chain takes a new send during a review, and the fence lies at the reopening.** The heartbeat says that Harrowgate is closed.
 
-The same model saw that `activate` fails while a builder or a verifier has an alarm, as after a forced ledger, unless it gets `--gone`. That matters more once every reopening needs version 7.
+The first form also failed 21 tests of real processes, nearly all because they reopened an earlier release's backup without activating, or expected a payment in flight to be made. They now activate, and expect those payments to expire.
+
+## The wait
+
+Making every send wait 65 s would stop stock wallets for nothing, since their bytes have no `acceptBefore`. Old bytes of the client packages have one below the recovery's time plus 60 s and the clocks' skew, so only those are turned away.
+
+| Option | Verdict (argued) |
+| --- | --- |
+| Reject them as `expired` | The wallet would hear at once. But a node that has not heard of a forced log could accept the same bytes, after another had called them dead. |
+| Refuse them in execution | That is exact, but each transaction would have to keep its signed time, and each block the last recovery's. |
+| **Shed them until their time has passed** | **Kept.** It promises nothing, so it cannot be wrong. A payment that was in doubt across a quick recovery waits up to 65 s for its `expired`. |
+
+It applies where the log may have lost records whose outcome was final: after a restore, and with deadlines after a forced log. A recovery that waits out the lease begins to serve a minute after the old hosts have stopped, which leaves only the skew uncovered.
+
+## A full list
+
+The list used to take the newest refusals first, since a wallet is likeliest to resend those. Under the fence that is the worst order for final payments: one flood anywhere leaves the oldest block unlisted, and so nothing is granted.
+A forced ledger has kept its log, where the fence stops all that is unlisted. So there the oldest blocks now come first, and a flood costs only what follows it. After a restore the order stays, since the log has at most a few blocks past the head.
+
+## What remains
+
+- Bytes with no `acceptBefore` can run if they are sent again after the log and every record have lost them. So can those that [a full list](recording-refusals-at-the-seal.md) has no room for, with the operator's consent.
+- The list still grows at each search, so a refusal of a block that was rebuilt can be listed before the archive shows its rival.

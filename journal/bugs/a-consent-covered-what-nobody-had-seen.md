@@ -10,7 +10,8 @@
 
 **Fix.** `--confirm-end` takes the last final block that the operator knows of, and counts only if the record reaches it. `--accept-lost-refusals` takes a digest of the gaps and of the record's end, which the refusal prints. Harrowgate compares that with its latest search before it reopens.
 
-**What is left.** The flags still work with no value, and are then as blind as before, since the manual of `709bc6a5` gave them so and scripts have them. The manual and every message now give the named forms.
-We also thought of having the leader remember what an earlier run had shown. That needs no new syntax, but it fails every script that runs the command once, and one that repeats it consents to anything all the same.
+**The flags with no value** at first stayed as blind as before, since the manual of `709bc6a5` gave them so. But that manual has the operator run the command, check what it says, and run it again with the flag.
+So the command now keeps what it last showed in the deployment's folder, and a flag with no value stands for that. Keeping it at the leader would lose it in an election, and let one operator's run vouch for another's.
+Removing the bare forms would have broken every documented script. This breaks only one that gives the flag at its first run, and does not repeat it.
 
-**Test.** `a_named_consent_covers_no_other_gap_and_no_earlier_end`.
+**Tests.** `a_named_consent_covers_no_other_gap_and_no_earlier_end`, and `a_consent_with_no_value_covers_only_what_the_last_run_has_shown`.

@@ -16,4 +16,6 @@ With no limit the fence now lies where the review began, which is after the old 
 **A third form.** The manual has the officers redo the lost amendment during the review. The chain then had a limit when it reopened, so the fence moved up and expired the resend after all. A model that tested the second fix found that.
 Keeping the fence in place would not do, since the new limit's own mark passes the resend in any long review. So Harrowgate refuses a first limit with `closed_for_review` until it has reopened.
 
+**A fourth form** was a second recovery during the review, which moved the fence past the resend. [Every chain now sheds sends during a review](../a-recovery-refuses-what-it-cannot-prove.md#from-chains-with-deadlines-to-every-chain), which replaces the last two fixes.
+
 **Tests.** `a_final_payment_that_is_sent_again_during_the_review_is_in_doubt_and_runs_afterwards`, and the ledger's tests in `granting`.

@@ -1,6 +1,7 @@
 # A reverted withdrawal settled after a restore
 
 - **Topic:** Restores and recoveries
+- **Overturned by:** [a-revert-took-later-final-payments-with-it](a-revert-took-later-final-payments-with-it.md), as to the refusal
 
 **Found by** a model that tested restores, in four runs of five.
 

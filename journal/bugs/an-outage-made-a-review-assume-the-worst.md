@@ -11,4 +11,7 @@ A replay reads old rows from the archive's runs. `ColdTables` kept a failed read
 
 The error now keeps its kind, and an outage ends the try before it proposes anything. It costs nothing, except that a review waits for as long as the runs are out of reach.
 
+**A second form.** Another model showed that one `EIO` from a folder did the same, since that counts as a lost object. Reading twice would only shorten the window.
+So while anything is unread, a try now carries over no edit at all, and the operator's `--without-archive` has one last try do so. Freezes and ended tokens still apply at once, since they can be mended. The test of a history whose pieces are gone now checks both steps.
+
 **Test.** `an_archive_that_is_away_is_never_taken_for_one_that_has_lost_a_row`. The finder's script now holds. We also wrote a test of real processes, and left it out: on a starved machine the review sometimes read no run at all, and we did not find why.

@@ -39,6 +39,18 @@ def ending(house: Deployment, hash_: str, raw: str) -> str:
     return str(house.rpc("kestrel_getTransactionStatus", hash_)["status"])
 
 
+def once_reopened(pay: Callable[[], str]) -> str:
+    """Repeats a send while the node has yet to hear that the review has ended."""
+    answers: list[str] = []
+
+    def is_heard() -> bool:
+        answers.append(pay())
+        return "closed for review" not in answers[-1]
+
+    wait_for("the end of the review", is_heard)
+    return answers[-1]
+
+
 def require(words: str, answer: str) -> None:
     if words not in answer:
         raise AssertionError(f"expected {words}, and got {answer}")
@@ -120,7 +132,8 @@ def main(home: Path, args: argparse.Namespace) -> None:
         audit(house)
         for backup in backups:
             house.restore(backup)
-            require("finalized", ending(house, *payment(house, spare, 0, 2 * GWEI)))
+            pay = partial(ending, house, *payment(house, spare, 0, 2 * GWEI))
+            require("finalized", once_reopened(pay))
             audit(house)
             print(f"Restored and audited the backup from {backup}.", flush=True)
     finally:

@@ -1,13 +1,13 @@
 // Open bugs of restores, forced recoveries and copied hosts.
 
 import assert from "node:assert/strict";
-import { cpSync, existsSync, mkdirSync, readFileSync, statSync, writeFileSync } from "node:fs";
+import { cpSync, readFileSync, statSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { createPublicClient, createWalletClient, http, publicActions } from "viem";
 import { GATEWAY, kestrel } from "../../examples/typescript/kestrel.ts";
 import { freePort } from "../clients/clients.ts";
-import { MISSING_ALLOCATION, PAYEE } from "../clients/fixtures.ts";
+import { PAYEE } from "../clients/fixtures.ts";
 import { type Cluster, eventually } from "../devnet.ts";
 import { ask, kill, ready, signal, startChain, wallet, wipe, withdrawing } from "./chain.ts";
 import { knownIssues, need } from "./expected.ts";
@@ -49,25 +49,6 @@ knownIssues("recovery", {
     };
     const sides = await Promise.all([chain.cluster, copy].map(acknowledges));
     assert.ok(!sides.every(Boolean), "both the originals and the copies acknowledged a transfer");
-  },
-
-  async "reopen names the last block that it knows of before it takes the operator's word"(t) {
-    const chain = await startChain(t);
-    await chain.pay(wallet(0));
-    await chain.backUp();
-    await sleep(3000);
-    chain.unmountArchive();
-    const { status } = await chain.pay(wallet(1), withdrawing(MISSING_ALLOCATION));
-    need(status === "refused", "a refusal");
-    const followers = chain.nodes("builder", "prover", "verifier", "rpc");
-    await kill(chain.cluster.nodes);
-    wipe(followers);
-    chain.mountArchive();
-    chain.start(followers);
-    await chain.restore();
-    await sleep(8000);
-    const { isOk } = await chain.command("operator", "reopen", "--confirm-end");
-    assert.ok(!isOk, "it reopened before the operator had seen the block");
   },
 
   async "a final payment that the archive has does not expire in a restore"(t) {
@@ -132,27 +113,5 @@ knownIssues("recovery", {
     need(Number(blockNumber) < lostHead, "an event below the lost head");
     await eventually("the lost head", async () => (await head()) > lostHead + 10);
     assert.ok(events + errors > 0, "it skipped the event in silence");
-  },
-
-  async "a payee hears of new payments after a restore from a backup alone"(t) {
-    const chain = await startChain(t, { retain: "30s" });
-    let nonce = 0;
-    await eventually("a backup that is older than the window", async () => {
-      await chain.pay(wallet(0), { nonce: nonce++ });
-      await sleep(3000);
-      return existsSync(join(await chain.backUp(), "state.backup"));
-    });
-    const followers = chain.nodes("builder", "prover", "verifier", "rpc");
-    await kill(chain.cluster.nodes);
-    wipe(followers);
-    chain.unmountArchive();
-    mkdirSync(join(chain.dir, "archive"));
-    chain.start(followers);
-    await chain.restore();
-    await chain.reopen("--without-archive", "--accept-lost-refusals");
-    const { blockNumber: fromBlock } = await chain.pay(wallet(1));
-    await sleep(20_000);
-    const { error } = await ask(chain.url, "kestrel_getTransfers", [{ address: PAYEE, fromBlock }]);
-    assert.ok(!error, error?.message);
   },
 });

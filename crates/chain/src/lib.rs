@@ -48,7 +48,7 @@ pub use kestrel_rules::validate::{ValidationError, max_cost};
 pub use kestrel_rules::{
     AccountView, Ancestors, Answers, BlockEnv, Boundary, Chunked, Gap, PriceFloor, Receipt,
     Refusal, StateView, Step, Stop, TombstoneChanges, Tx, block_timestamp, block_work, blocked,
-    next_cut_ms,
+    next_cut_ms, repeats,
 };
 pub use pending::PendingBlock;
 pub use roots::{prefetch_results, receipts_root, transactions_root};

@@ -306,6 +306,7 @@ impl FeedWitness {
             let log = ask(&self.node, Role::Log, &CheckLog { before }).await;
             self.note_generation("the log", "olderLog", log.generation);
             if log.generation == self.node.data.generation() {
+                *self.node.log_fork.lock() = log.fork;
                 keeper.offer(LastHeard {
                     generation: log.generation,
                     recovery: log.forced_s,

@@ -90,7 +90,7 @@ pub enum Command {
         call: Box<Extensible<ContinueHolds>>,
     },
     AddRun(Extensible<NewRun>),
-    /// As `ReopenAfter`, which grants nothing.
+    /// As `ReopenAfter`, but with a fence.
     ReopenWith(Extensible<Grant>),
 }
 
@@ -199,15 +199,15 @@ impl Ledger {
             }
             Command::Reopen { generation } => {
                 let after = Recovery { generation, ..self.recovery() };
-                self.reopen(&Grant { after, ..Grant::default() }, tables);
+                self.reopen(after, None, tables);
                 Reply::Nothing
             }
             Command::ReopenAfter(after) => {
-                self.reopen(&Grant { after, ..Grant::default() }, tables);
+                self.reopen(after, None, tables);
                 Reply::Nothing
             }
             Command::ReopenWith(grant) => {
-                self.reopen(&grant, tables);
+                self.reopen(grant.after, Some(&grant), tables);
                 Reply::Nothing
             }
             Command::BeginVersion3 => {

@@ -34,6 +34,7 @@ impl Ledger {
             may_have_mandates: !self.standings.by_name.is_empty(),
             terms: Some(self.schedule.terms(self.next_block())),
             deadlines: self.deadlines(),
+            is_in_review: self.is_closed(),
             first_v2_block: self.has(Fork::HoldList).then_some(self.versions.first_v2_block),
         }
     }

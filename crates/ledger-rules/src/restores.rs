@@ -190,10 +190,15 @@ impl Ledger {
     }
 
     /// Does nothing unless the operator has reviewed this very recovery.
-    pub(super) fn reopen(&mut self, grant: &Grant, tables: &mut dyn Tables) {
+    pub(super) fn reopen(
+        &mut self,
+        after: Recovery,
+        grant: Option<&Grant>,
+        tables: &mut dyn Tables,
+    ) {
         let is_unfinished = self.has(Fork::Rejoining) && self.unfinished(tables).is_some();
-        if self.is_closed() && grant.after == self.recovery() && !is_unfinished {
-            self.fence(grant, tables);
+        if self.is_closed() && after == self.recovery() && !is_unfinished {
+            grant.inspect(|grant| self.fence(grant, tables));
             self.restores.is_closed = false;
             let about = About::Party(Party::Operator);
             self.tell(Party::Operator, Kind::Reopened, 0, about, tables);

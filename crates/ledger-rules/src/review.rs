@@ -175,16 +175,7 @@ impl Ledger {
         if self.is_closed() { CommandError::ClosedForReview } else { CommandError::BankInReview }
     }
 
-    /// With no limit the rpc nodes take sends during a review, and a limit would expire those.
-    fn sets_first_limit(&self, action: &Action) -> bool {
-        matches!(action, Action::Amend(new) if new.settle_within_ms > Some(0))
-            && self.deadlines().is_none_or(|it| it.limit.within_ms.is_none())
-    }
-
     pub(super) fn check_review(&self, write: &Write) -> Result<(), CommandError> {
-        if self.is_closed() && self.has(Fork::Grants) && self.sets_first_limit(&write.action) {
-            return Err(CommandError::ClosedForReview);
-        }
         let is_safe = || match write.action {
             Action::RotateOwnToken(_) => self.has_approver(),
             Action::Rejoin => true,
@@ -225,7 +216,7 @@ impl Ledger {
         !self.genesis_config.single_officer
     }
 
-    /// Before [`Fork::Rejoining`] no party can be left behind. So this review waits for these, which
+    /// Before [`Fork::Rejoining`] no party can be left behind. So this review doubts these, which
     /// have no new token yet.
     pub fn awaited_parties(&self, tables: &dyn ReadTables) -> BTreeSet<Party> {
         if !self.is_closed() || !self.needs_lost_history() || self.has_rejoining() {

@@ -165,6 +165,10 @@ async fn report(replica: &Replica<Ledger>, keys: &ServiceKeys, health: &Health) 
         health.set("activeVersion", heartbeat.active_version);
         let awaits_activation = replica.read(|ledger, _| ledger.awaits_activation());
         health.set("awaitsActivation", awaits_activation.then_some(true));
+        health.set(
+            "awaitsOwnKeys",
+            replica.read(|ledger, _| ledger.awaits_own_keys()).then_some(true),
+        );
         health.set("officersNote", replica.read(|ledger, _| ledger.officers_note()));
         health.set("rejoiningNote", replica.read(|ledger, _| ledger.rejoining_note()));
         health.set("keyProblem", replica.read(|ledger, _| keys.problem(ledger)));

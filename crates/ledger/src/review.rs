@@ -29,7 +29,7 @@ pub fn serve(
 ) {
     let (has_archive, uploads) = (archive.is_some(), Uploads::of(node));
     let (this, own_net) = (replica.clone(), net.clone());
-    let may_be_an_old_devnet = !Fork::Administration.is_active_in(node.genesis.version);
+    let (may_be_an_old_devnet, to_give_up) = (may_be_an_old_devnet(node), shortfall.clone());
     net.handle(move |_: Caller, mut call: EndReview| {
         call.is_devnet &= may_be_an_old_devnet;
         reopen(
@@ -56,7 +56,14 @@ pub fn serve(
     let this = replica.clone();
     net.handle(move |_: Caller, _: GetAbsentees| absentees(this.clone()));
     let this = replica.clone();
-    net.handle(move |_: Caller, SkipLostHistory(after)| skip_lost_history(this.clone(), after));
+    net.handle(move |_: Caller, SkipLostHistory(after)| {
+        skip_lost_history(this.clone(), to_give_up.clone(), after)
+    });
+}
+
+/// A genesis from before release 0.4.0 does not say whether it is a devnet's.
+pub fn may_be_an_old_devnet(node: &Node) -> bool {
+    !Fork::Administration.is_active_in(node.genesis.version)
 }
 
 async fn reopen(
@@ -70,8 +77,10 @@ async fn reopen(
     if replica.read(|ledger, _| ledger.review().is_none_or(|it| it.0 != reviewed)) {
         return Ok(());
     }
-    if let Some(problem) = replica.read(|it, tables| problem_of_version(it, is_devnet, tables)) {
-        return Err(CallError::Invalid(problem));
+    if !replica.read(|ledger, _| is_version_enough(ledger, is_devnet)) {
+        let problem = "only protocol version 7 keeps a replaced token from working again, and a \
+            refused payment from running; run `kestrel operator activate` first";
+        return Err(CallError::Invalid(problem.into()));
     }
     if let Some(shortfall) = search
         && replica.read(|it, tables| it.awaits_carry_over(tables)) == Some(reviewed)
@@ -83,9 +92,14 @@ async fn reopen(
                  version 6 carries revocations and changes of keys over"
             }
         };
-        let so_far = match shortfall.lock().clone().filter(|it| it.0 == reviewed) {
-            Some((_, problem)) => format!(
-                "Harrowgate has carried over all that it could read, but {problem}. If that cannot \
+        let so_far = match shortfall
+            .lock()
+            .clone()
+            .filter(|it| it.review == reviewed)
+            .map(|it| it.problem)
+        {
+            Some(problem) => format!(
+                "Harrowgate has read all that it could, but {problem}. If that cannot \
                  be mended, check the restrictions against your own records, and give --without-archive"
             ),
             None => format!("So far {}", Unfinished::LostHistory),
@@ -144,21 +158,10 @@ fn problem_of_keys(
     ))
 }
 
-/// Why a protocol version that cannot hold a party back must not reopen.
-fn problem_of_version(ledger: &Ledger, is_devnet: bool, tables: &dyn ReadTables) -> Option<String> {
-    if ledger.awaits_activation() {
-        return Some(
-            "Harrowgate is below protocol version 5; run `kestrel operator activate`".into(),
-        );
-    }
-    let awaited = ledger.awaited_parties(tables);
-    let example = ledger.registry().name(*awaited.last().filter(|_| !is_devnet)?);
-    Some(format!(
-        "the recovery may have revived any token, and these parties have no new one: {}, such as \
-         {example}. Run `kestrel operator activate`, since protocol version 6 can reopen without \
-         them. Or else have both officers and every bank replace their tokens",
-        awaited.len()
-    ))
+/// A devnet from before release 0.4.0 has no second officer, without which it cannot leave version 5.
+fn is_version_enough(ledger: &Ledger, is_old_devnet: bool) -> bool {
+    let is_at_version_5 = !ledger.awaits_activation() && !ledger.has(Fork::Rejoining);
+    ledger.has(Fork::Grants) || (is_old_devnet && is_at_version_5)
 }
 
 async fn absentees(replica: Replica<Ledger>) -> Result<Option<String>, CallError> {
@@ -166,9 +169,20 @@ async fn absentees(replica: Replica<Ledger>) -> Result<Option<String>, CallError
     Ok(replica.read(|ledger, _| ledger.rejoining_note()))
 }
 
-async fn skip_lost_history(replica: Replica<Ledger>, after: Recovery) -> Result<(), CallError> {
+async fn skip_lost_history(
+    replica: Replica<Ledger>,
+    shortfall: Shortfall,
+    after: Recovery,
+) -> Result<(), CallError> {
     replica.barrier().await?;
     if replica.read(|it, tables| it.awaits_carry_over(tables)) == Some(after) {
+        let withholds =
+            |it: &&mut crate::backup::Unfinished| it.review == after && it.withholds_edits;
+        if let Some(unfinished) = shortfall.lock().as_mut().filter(withholds) {
+            unfinished.is_given_up = true;
+            let problem = "Harrowgate is redoing the banks' lost edits; run this again";
+            return Err(CallError::Unavailable(problem.into()));
+        }
         tracing::warn!("the operator goes on without what the lost history restricted");
         let nothing = CarryOver { after, restrictions: Vec::new(), is_last: true };
         replica.submit(Command::CarryOver(nothing.into()).into()).await?;

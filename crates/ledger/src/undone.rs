@@ -72,7 +72,8 @@ pub fn spawn(
     archive: Option<&Archive>,
 ) -> Arc<Searches> {
     let stores = Stores::new(node, config, archive);
-    let sources = Arc::new(Sources { net: node.net.clone(), replica: replica.clone(), stores });
+    let (net, may_be_an_old_devnet) = (node.net.clone(), crate::review::may_be_an_old_devnet(node));
+    let sources = Arc::new(Sources { net, replica: replica.clone(), stores, may_be_an_old_devnet });
     lost_log::spawn(node, replica, sources.clone());
     let (wanted, found) = Default::default();
     let searches = Arc::new(Searches { replica: replica.clone(), wanted, found });
@@ -99,24 +100,20 @@ impl Searches {
             let problem = "the search of the undone blocks has not ended";
             return Err(CallError::Unavailable(problem.into()));
         };
+        if !self.replica.read(|ledger, _| ledger.has(Fork::Grants)) {
+            return Ok(Command::ReopenAfter(review));
+        }
         let Some(grant) = grant else {
             let problem = "the log was restored or forced in the lost period, and only it can tell \
                 which payments were final; start it, and run this again";
             return Err(CallError::Invalid(problem.into()));
         };
-        let (has_grants, needs_fence) =
-            self.replica.read(|ledger, _| (ledger.has(Fork::Grants), ledger.needs_fence(&grant)));
-        let problem = if !has_grants && needs_fence {
-            "only protocol version 7 keeps a chain's deadlines through a recovery; run `kestrel \
-             operator activate` first"
-        } else if findings.granted < shown {
+        let problem = if findings.granted < shown {
             "Harrowgate has lost sight of some final blocks meanwhile; run this again"
         } else if accepted.is_some_and(|it| it != findings.name()) && !findings.gaps.is_empty() {
             "Harrowgate has found other gaps meanwhile; run this again"
-        } else if has_grants {
-            return Ok(Command::ReopenWith(grant.into()));
         } else {
-            return Ok(Command::ReopenAfter(review));
+            return Ok(Command::ReopenWith(grant.into()));
         };
         Err(CallError::Invalid(problem.into()))
     }

@@ -1,6 +1,6 @@
-//! What the log records of its own past, for the archive's epochs.
+//! What the log records of its own past, for the archive's epochs and for reviews.
 
-use kestrel_protocol::encoding::Extensible;
+use kestrel_protocol::{Position, encoding::Extensible};
 use kestrel_raft::{ReadTables, Tables, decode, encode};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,9 @@ pub(crate) struct Ancestry {
     pub declarations: Vec<u64>,
     /// The number of the last restore or forced recovery, and the time of the last cut before it.
     pub forced: Option<(u64, u64)>,
+    /// That number again, since an earlier release may have changed only the first, and the log's end then.
+    #[serde(default)]
+    pub forced_end: Option<(u64, Position)>,
 }
 
 impl Ancestry {
@@ -38,7 +41,9 @@ impl Ancestry {
         });
     }
 
-    pub fn note_forced(unix_s: u64, last_cut_ms: u64, tables: &mut dyn Tables) {
-        Self::change(tables, |it| it.forced = Some((unix_s, last_cut_ms)));
+    pub fn note_forced(unix_s: u64, last_cut_ms: u64, end: Position, tables: &mut dyn Tables) {
+        Self::change(tables, |it| {
+            (it.forced, it.forced_end) = (Some((unix_s, last_cut_ms)), Some((unix_s, end)));
+        });
     }
 }

@@ -151,7 +151,7 @@ impl Machine for Log {
         // Only release 0.1.0 forced a group by an entry, and that must replay as it did then.
         if generation.is_some() {
             let last_cut_ms = self.next_cut_ms().saturating_sub(self.params.block_interval_ms);
-            Ancestry::note_forced(unix_s, last_cut_ms, tables);
+            Ancestry::note_forced(unix_s, last_cut_ms, self.end(), tables);
         }
     }
 

@@ -12,7 +12,7 @@ use kestrel_protocol::{
     encoding::Extensible,
     log::{
         CheckLog, FollowLog, FollowSignedLog, GetLogEnd, GetLogReach, GetLogStart, LogChecked,
-        LogReach, SearchLog,
+        LogFork, LogReach, SearchLog,
     },
 };
 use kestrel_raft::Replica;
@@ -22,6 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Command, Config, Log, Request,
+    ancestry::Ancestry,
     feed::Feed,
     reader::{Reader, ViewTables},
     resting::Rest,
@@ -119,7 +120,13 @@ async fn reach(log: Replica<Log>, reader: Arc<Reader>) -> Result<LogReach, CallE
     let last = reader.record_before(log.read(|log, _| log.end())).await?;
     let last_ms = last.map_or(0, |record| record.timestamp_ms);
     let (forced_s, forced_before_s) = (log.forced_s(), log.forced_before_s());
-    Ok(LogReach { last_ms, generation: log.identity().generation, forced_s, forced_before_s })
+    Ok(LogReach {
+        last_ms,
+        generation: log.identity().generation,
+        forced_s,
+        forced_before_s,
+        now_ms: Some(log.now_ms()),
+    })
 }
 
 async fn check(
@@ -130,7 +137,10 @@ async fn check(
     log.barrier().await?;
     let (end, generation) = (log.read(|log, _| log.end()), log.identity().generation);
     let record = reader.record_before(before).await?.map(|record| record.digest());
-    Ok(LogChecked { end, generation, forced_s: log.forced_s(), record })
+    let (forced_s, forced_end) = (log.forced_s(), log.read(|_, it| Ancestry::read(it).forced_end));
+    let fork = forced_end.filter(|it| it.0 == forced_s).zip(log.forced_before_s());
+    let fork = fork.map(|((_, end), before_s)| LogFork { forced_s, before_s, end });
+    Ok(LogChecked { end, generation, forced_s, record, fork })
 }
 
 fn serve_followers(net: &Net, replica: &Replica<Log>, feed: &Arc<Feed>) {

@@ -38,7 +38,8 @@ pub(crate) async fn hold_epoch(node: Node, replica: &Replica<Log>) {
         let lineage = Lineage::of(replica);
         let timeline =
             |forced_s| Timeline { role: Role::Log, lineage: Lineage { forced_s, ..lineage } };
-        let Ancestry { declarations, forced } = replica.read(|_, tables| Ancestry::read(tables));
+        let Ancestry { declarations, forced, .. } =
+            replica.read(|_, tables| Ancestry::read(tables));
         let from_ms = forced.filter(|(unix_s, _)| *unix_s == lineage.forced_s).map(|(_, ms)| ms);
         let fork = replica.forced_before_s().map(timeline).zip(from_ms);
         Own { fork, declarations: Some(declarations), ..Own::new(timeline(lineage.forced_s)) }

@@ -76,6 +76,8 @@ pub struct Node {
     pub clients: Clients,
     /// The latest that an rpc node has been sent. It may come before the role has started.
     pub expiry_fence: Arc<Mutex<Option<FenceExpiries>>>,
+    /// What a follower last heard of where the log began its present history.
+    pub log_fork: Arc<Mutex<Option<kestrel_protocol::log::LogFork>>>,
     public: Arc<Mutex<Option<PublicListener>>>,
     drain: drain::Settings,
     pub(crate) opened_archive: Arc<OnceLock<Result<Archive, kestrel_archive::Error>>>,
@@ -157,8 +159,8 @@ impl Node {
         let group_thread = matches!(role, Role::Log | Role::Ledger).then(threads::for_group);
         let group_thread = group_thread.transpose().map_err(SetupError::Thread)?;
         minimum_version::serve(&net, &config.data_dir);
-        // A review asks an rpc node what its undone blocks refused, which are what its alarm is about.
-        if serves || role == Role::Rpc {
+        // A review asks a follower about the undone blocks that its alarm is about, and may need an activation.
+        if serves || Role::FOLLOWERS.contains(&role) {
             net.listen(calls, group_thread.clone().map(|thread| (role, thread)));
         }
         // A replica converts its folder later, once its role has checked its own settings.
@@ -198,6 +200,7 @@ impl Node {
             archive: config.archive.clone(),
             config_file: None,
             expiry_fence: Arc::default(),
+            log_fork: Arc::default(),
             opened_archive: Arc::default(),
             net,
             health,

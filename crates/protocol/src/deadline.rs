@@ -91,7 +91,7 @@ impl Limit {
     }
 }
 
-/// What each heartbeat says of deadlines, on a chain that has ever had them.
+/// What each heartbeat says of deadlines, on a chain that has ever had them, or has yet to pass a fence.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deadlines {
     pub limit: Limit,
@@ -146,11 +146,6 @@ impl Deadlines {
         Some(accepted_ms + within_ms)
     }
 
-    /// Whether Harrowgate is closed for a review, whose end will expire all that is accepted meanwhile.
-    pub fn is_in_review(&self) -> bool {
-        self.spared.is_some_and(|it| it.end == Spared::UNKNOWN_END)
-    }
-
     fn spares(&self, position: Position, accepted_ms: u64) -> bool {
         self.spared.is_some_and(|it| it.covers(position, accepted_ms))
     }
@@ -182,6 +177,9 @@ impl UnworkableLimit {
         self.proof_ms.saturating_add(self.interval_ms.saturating_mul(5).div_ceil(2))
     }
 }
+
+/// How far ahead the client packages sign an `acceptBefore`.
+pub const USUAL_ACCEPT_WITHIN_MS: u64 = 60_000;
 
 /// The first 14 bytes of the address in an `acceptBefore` entry. The other six are Unix milliseconds.
 const ACCEPT_BEFORE_PREFIX: [u8; 14] = hex!("acce97ed00000000000000000000");

@@ -141,8 +141,8 @@ pub enum Fork {
     /// an rpc node's history can keep those times.
     AcceptanceIsKept,
 
-    /// A transaction that had [reverted](crate::undone::as_reverted) in an undone block may run again, but
-    /// is refused if it would succeed.
+    /// A transaction that had [reverted](crate::undone::as_reverted) in an undone block fails again, and so
+    /// does a call whose [effects](crate::undone::with_effects) would differ.
     RevertsAreKept,
     /// After a recovery of the log, Harrowgate lists what had expired, with no review.
     ExpiriesAreListed,
@@ -154,7 +154,7 @@ pub enum Fork {
     /// On a chain with deadlines, a transaction falls with the refused one before it, wherever that was
     /// queued. Before, it could wait for a gap, or come after the next cut, and run later.
     RefusedNonceBlocks,
-    /// On a chain with deadlines, the end of a review expires all that came before it, but for the blocks
+    /// The end of a review expires all that came before it, but for the blocks
     /// that it proves to have been final. Before, each search could only add to what was spared, and
     /// a spared transaction expired if it was still waiting where the spared records ended.
     Grants,

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use alloy_primitives::{B256, Bytes};
 use serde::{Deserialize, Serialize};
 
-use crate::deadline::Deadlines;
-use crate::holds::HoldUpdate;
+use crate::deadline::{Deadlines, USUAL_ACCEPT_WITHIN_MS};
+use crate::holds::{CLOCK_SKEW_MS, HoldUpdate};
 use crate::terms::{Handover, Terms};
 use crate::{
     BlockHash, HoldPoint, NodeTag, Position, Proposal, PublicKey, Reason, Recoveries, Role,
@@ -102,7 +102,7 @@ call!(GetReview => Option<(Recovery, u64)>, "/ledger/GetReview", Role::FOLLOWERS
 pub struct EndReview {
     pub review: Recovery,
     /// Its operator has every party's token anyway. This counts only for a genesis from before release
-    /// 0.4.0, which does not say so, and only for the tokens.
+    /// 0.4.0, which does not say so, and only lets it reopen under version 5.
     pub is_devnet: bool,
     /// The newest key that each running verifier has, with its participant.
     pub newest_keys: Vec<(String, PublicKey)>,
@@ -291,6 +291,9 @@ pub struct Heartbeat {
     pub terms: Option<Terms>,
     #[serde(default)]
     pub deadlines: Option<Deadlines>,
+    /// Whether Harrowgate is closed for a review, whose end will expire all that is accepted meanwhile.
+    #[serde(default)]
+    pub is_in_review: bool,
 }
 
 /// Differs whenever the confirming participants may. The epoch alone can repeat after a recovery.
@@ -310,7 +313,52 @@ impl Heartbeat {
         }
     }
 
+    /// Bytes whose `acceptBefore` is earlier than this may have been refused or have expired before a
+    /// recovery, with no record left of that. It is `None` once no such bytes can be accepted anyway.
+    ///
+    /// That takes a log which has lost records. Without a limit, it also takes undone blocks.
+    pub fn old_bytes_until_ms(&self) -> Option<u64> {
+        let has_limit = self.deadlines.is_some_and(|it| it.limit.within_ms.is_some());
+        let log_lost_s = self.log_forced_s.unwrap_or(self.time_ms / 1000);
+        let lost_s = log_lost_s.min(if has_limit { u64::MAX } else { self.forced_s });
+        let lost_ms = lost_s.saturating_mul(1000);
+        let until_ms = lost_ms.saturating_add(USUAL_ACCEPT_WITHIN_MS + CLOCK_SKEW_MS);
+        // A recovery's number can be far ahead of the time.
+        let times = lost_ms.saturating_sub(CLOCK_SKEW_MS)..until_ms.saturating_add(CLOCK_SKEW_MS);
+        (lost_s > 0 && times.contains(&self.time_ms)).then_some(until_ms)
+    }
+
     pub fn confirmers_version(&self) -> ConfirmersVersion {
         (self.recovery(), self.confirmers_epoch)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::deadline::Limit;
+
+    #[test]
+    fn old_bytes_wait_only_where_a_log_may_have_lost_final_outcomes_and_only_for_a_minute() {
+        let until_ms = |(forced_s, log_forced_s), within_ms, time_s: u64| {
+            let limit = Limit { within_ms, ..Limit::default() };
+            let deadlines = within_ms.map(|_| Deadlines { limit, ..Deadlines::default() });
+            let time_ms = time_s * 1000;
+            Heartbeat { forced_s, log_forced_s, deadlines, time_ms, ..Heartbeat::default() }
+                .old_bytes_until_ms()
+        };
+        let [restored, forced_log, forced_ledger] = [(100, 100), (0, 100), (100, 0)];
+        let waits = |within_ms, time_s| {
+            [restored, forced_log, forced_ledger]
+                .map(|(ledger_s, log_s)| until_ms((ledger_s, Some(log_s)), within_ms, time_s))
+        };
+        assert_eq!(waits(None, 110), [Some(165_000), None, None]);
+        assert_eq!(waits(Some(40_000), 110), [Some(165_000), Some(165_000), None]);
+        assert_eq!([90, 170].map(|time_s| waits(Some(40_000), time_s)), [[None; 3]; 2]);
+        assert_eq!(
+            until_ms((0, None), Some(40_000), 500),
+            Some(565_000),
+            "the log has yet to report"
+        );
     }
 }

@@ -242,6 +242,17 @@ pub struct LogChecked {
     pub forced_s: u64,
     /// The [digest](Record::digest) of the record just before the position, if there is one.
     pub record: Option<B256>,
+    /// `None` if the log was never restored or forced, or only by an earlier release.
+    #[serde(default)]
+    pub fork: Option<LogFork>,
+}
+
+/// The log's history `forced_s` has the records of its history `before_s` up to `end`, and then its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogFork {
+    pub forced_s: u64,
+    pub before_s: u64,
+    pub end: Position,
 }
 
 /// Asks how far the log has got, so that a restore can tell if the archive lacks its newest records.
@@ -259,6 +270,9 @@ pub struct LogReach {
     /// What that was before the last restore or forced start.
     #[serde(default)]
     pub forced_before_s: Option<u64>,
+    /// The log's present time.
+    #[serde(default)]
+    pub now_ms: Option<u64>,
 }
 
 /// Streams the log from a position, or from the start of the stored batch that holds it. Served by

@@ -115,10 +115,10 @@ impl Reason {
                 "Its block was lost, and Harrowgate had no room to keep its place in the order; sign again."
             }
             Self::Expired => {
-                "It could not be final within the chain's time limit, or came after its own acceptBefore; sign again."
+                "It could not be final within the chain's time limit, came after its own acceptBefore, or was cut off by a recovery; sign again."
             }
             Self::RefusedBefore => {
-                "It was refused or reverted in a block that a restore or a recovery has undone, and so may not succeed."
+                "It was refused in a block that a restore or a recovery has undone, and so may not run."
             }
             Self::WalletBlocked => {
                 "The operator has blocked a wallet that sends this, authorizes it, or would pay or be paid by it."

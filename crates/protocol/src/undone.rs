@@ -20,6 +20,27 @@ pub fn as_reverted(hash: TxHash) -> TxHash {
     !hash
 }
 
+/// A digest of what a call did.
+pub type Effects = FixedBytes<10>;
+/// As much of a call's hash as fits beside that.
+pub type CallId = FixedBytes<16>;
+const EFFECTS_TAG: [u8; 6] = *b"effect";
+
+pub fn call_id(hash: &TxHash) -> CallId {
+    CallId::from_slice(&hash[..CallId::len_bytes()])
+}
+
+/// How a record and the list name a call that succeeded, and may succeed again only with these effects.
+pub fn with_effects(hash: TxHash, effects: Effects) -> TxHash {
+    TxHash::from_slice(&[&EFFECTS_TAG[..], &call_id(&hash)[..], &effects[..]].concat())
+}
+
+/// The parts of such a name, or `None` for any other.
+pub fn effects_in(name: &TxHash) -> Option<(CallId, Effects)> {
+    let (call, effects) = name.strip_prefix(&EFFECTS_TAG)?.split_at(CallId::len_bytes());
+    Some((CallId::from_slice(call), Effects::from_slice(effects)))
+}
+
 /// It has no effect unless Harrowgate is closed for the review of `after`. As a call, only rpc nodes
 /// of release 0.5.0 send it, so that use ends with the release after 0.6.0.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -124,7 +145,7 @@ pub struct Findings {
     /// A lost history had changed the account for fees to this, and nobody has set one since.
     #[serde(default)]
     pub lost_fee_account: Option<Address>,
-    /// On a chain with deadlines, the last block whose transactions run again. It is the head if none does.
+    /// From protocol version 7 on, the last block whose transactions run again. It is the head if none does.
     #[serde(default)]
     pub granted: Option<u64>,
 }

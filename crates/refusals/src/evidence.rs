@@ -22,6 +22,7 @@ pub use grant::{Commit, Granted};
 use kestrel_protocol::{
     BlockHash, Position, TxHash,
     ledger::Recovery,
+    log::LogFork,
     undone::{BlockLink, Gap},
 };
 
@@ -78,6 +79,10 @@ pub struct Evidence {
     expiries: BTreeMap<Expiry, Block>,
     /// The histories of the log that Harrowgate's signed heads name.
     heard_logs: BTreeSet<u64>,
+    /// Where entries say that histories of the log began.
+    forks: BTreeSet<LogFork>,
+    /// The history that the present log was restored or forced from.
+    source_log: Option<u64>,
 }
 
 #[derive(Default)]
@@ -108,7 +113,7 @@ impl Evidence {
     pub fn add_entry(&mut self, Entry { sealed, refused }: Entry) {
         let (block, digest) = (self.add_sealed(sealed), archived::digest_of(&refused));
         if block.digests.insert(digest) {
-            let Parts { log_forced_s, refused, postponed } = split(&refused);
+            let Parts { log_forced_s, fork, refused, postponed } = split(&refused);
             block.logs.extend(log_forced_s);
             block.objects.retain(|object| object.digest != digest);
             match sealed.expiry() {
@@ -116,6 +121,7 @@ impl Evidence {
                 None => block.refused.extend(refused),
             }
             block.postponed.extend(postponed);
+            self.forks.extend(fork);
         }
     }
 
@@ -130,6 +136,15 @@ impl Evidence {
     /// What a fetched object says of the log that its block rests on.
     pub fn add_log_of(&mut self, number: u64, hash: BlockHash, log_forced_s: u64) {
         self.blocks.entry((number, hash)).and_modify(|it| _ = it.logs.insert(log_forced_s));
+    }
+
+    pub fn add_fork(&mut self, fork: LogFork) {
+        self.forks.insert(fork);
+    }
+
+    /// The log's own word on which of its histories it has gone on from.
+    pub fn set_source_log(&mut self, log_forced_s: Option<u64>) {
+        self.source_log = log_forced_s;
     }
 
     pub fn add_heard_log(&mut self, log_forced_s: u64) {

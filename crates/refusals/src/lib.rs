@@ -32,7 +32,9 @@ pub mod journal;
 mod recorder;
 
 pub use evidence::{Block, Commit, Evidence, Granted, Restored, Undone};
-use kestrel_protocol::{BlockHash, Position, TxHash, ledger::Recovery, undone::BlockLink};
+use kestrel_protocol::{
+    BlockHash, Position, TxHash, ledger::Recovery, log::LogFork, undone::BlockLink,
+};
 pub use recorder::{Recorder, Stopped, Ticket};
 use serde::{Deserialize, Serialize};
 
@@ -79,7 +81,8 @@ impl Sealed {
 pub struct Entry {
     pub sealed: Sealed,
     /// The hashes whose first outcome is a refusal in this block, and those that its amendment lists.
-    /// Those that [reverted](kestrel_protocol::undone::as_reverted) count too.
+    /// Those that [reverted](kestrel_protocol::undone::as_reverted) count too, and so do calls'
+    /// [effects](kestrel_protocol::undone::with_effects).
     /// The [log's history](on_log) may come first, and [`THEN_POSTPONED`] may follow, with more.
     pub refused: Vec<TxHash>,
 }
@@ -97,18 +100,35 @@ pub fn on_log(forced_s: u64) -> TxHash {
     TxHash::from_slice(&[&ON_LOG[..], &forced_s.to_be_bytes()].concat())
 }
 
+const FORKED: &[u8; 8] = b"forked: ";
+
+/// May follow that, and says how much of an earlier history that one has kept.
+pub fn forked(LogFork { forced_s, before_s, end }: LogFork) -> TxHash {
+    let numbers = [forced_s, before_s, end.0].map(u64::to_be_bytes);
+    TxHash::from_slice(&[&FORKED[..], numbers.as_flattened()].concat())
+}
+
+fn fork_in(hash: &TxHash) -> Option<LogFork> {
+    let numbers: [_; 3] = hash.strip_prefix(FORKED)?.as_chunks().0.try_into().ok()?;
+    let [forced_s, before_s, end] = numbers.map(u64::from_be_bytes);
+    Some(LogFork { forced_s, before_s, end: Position(end) })
+}
+
 /// What an entry's list of hashes holds.
 pub struct Parts<'a> {
     pub log_forced_s: Option<u64>,
+    pub fork: Option<LogFork>,
     pub refused: &'a [TxHash],
     pub postponed: &'a [TxHash],
 }
 
 pub fn split(hashes: &[TxHash]) -> Parts<'_> {
     let log = hashes.first().and_then(|it| it.strip_prefix(ON_LOG)?.try_into().ok());
-    let mut parts = hashes[usize::from(log.is_some())..].splitn(2, |hash| *hash == THEN_POSTPONED);
+    let fork = log.and_then(|_| fork_in(hashes.get(1)?));
+    let rest = &hashes[usize::from(log.is_some()) + usize::from(fork.is_some())..];
+    let mut parts = rest.splitn(2, |hash| *hash == THEN_POSTPONED);
     let (refused, postponed) = (parts.next().unwrap_or_default(), parts.next().unwrap_or_default());
-    Parts { log_forced_s: log.map(u64::from_be_bytes), refused, postponed }
+    Parts { log_forced_s: log.map(u64::from_be_bytes), fork, refused, postponed }
 }
 
 impl Entry {

@@ -21,7 +21,7 @@ use kestrel_net::{
     Group,
     batcher::{Batcher, Shape},
 };
-use kestrel_protocol::{Params, Position};
+use kestrel_protocol::{Params, Position, deadline::accept_before};
 use kestrel_rpc_types::{
     case::{Candidate, Case, GROUP, Step, Verdict, among},
     error::{Result, Shed},
@@ -62,6 +62,8 @@ const SUSPECTS_PENDING_TIMEOUT: Duration = Duration::from_millis(100);
 const SEARCHES: Shape = Shape { queue: 1_024, batch: 1_024, slots: 1 };
 const EXPIRED_BACKLOG: &str = "the chain has yet to refuse the transactions that have expired";
 const IN_REVIEW: &str = "Harrowgate is closed for review, and a transaction would only expire";
+const MAY_BE_OLD: &str = "it may have been signed before a recovery that has lost its outcome; sign again \
+    once its acceptBefore has passed";
 
 pub struct Judge {
     parts: Parts,
@@ -146,18 +148,23 @@ impl Judge {
                 Box::pin(Afresh::new(self, request).decide(cases, deadline)).await
             }
         };
-        let Some(cause) = self.why_sends_would_expire() else { return counted };
+        let heartbeat = self.parts.sync.progress.heartbeat();
+        if let Some(until_ms) = heartbeat.old_bytes_until_ms() {
+            let may_be_old = |tx: &Tx| accept_before(&tx.envelope()?).filter(|ms| *ms < until_ms);
+            let passing = among(cases, |it| *it == Verdict::Passes).into_iter();
+            for case in passing.filter(|it| may_be_old(&it.tx.record).is_some()) {
+                case.verdict = Verdict::Shed(Shed::NoRoom(MAY_BE_OLD.into()));
+            }
+        }
+        let in_review = heartbeat.is_in_review.then_some(IN_REVIEW);
+        let has_backlog = self.parts.load.has_expired_backlog();
+        let Some(cause) = in_review.or(has_backlog.then_some(EXPIRED_BACKLOG)) else {
+            return counted;
+        };
         for case in among(cases, |it| *it == Verdict::Passes) {
             case.verdict = Verdict::Shed(Shed::NoRoom(cause.into()));
         }
         Vec::new()
-    }
-
-    fn why_sends_would_expire(&self) -> Option<&'static str> {
-        let deadlines = self.parts.sync.progress.heartbeat().deadlines;
-        let deadlines = deadlines.filter(|it| it.limit.within_ms.is_some());
-        let in_review = deadlines.is_some_and(|it| it.is_in_review()).then_some(IN_REVIEW);
-        in_review.or(self.parts.load.has_expired_backlog().then_some(EXPIRED_BACKLOG))
     }
 
     async fn admit(&self, cases: &mut [&mut Case], is_crowded: bool) -> Vec<LetIn> {

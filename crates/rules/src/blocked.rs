@@ -1,4 +1,5 @@
-//! The wallets that the operator has blocked, and the transactions that undone blocks had refused or reverted.
+//! The wallets that the operator has blocked, and the transactions that undone blocks had refused,
+//! or that [may only repeat themselves](repeats).
 //!
 //! They are the storage of one account, so the state root covers them, and checkpoints, rewinds and
 //! past state need nothing new. Only an amendment writes there, before its block's first transaction.
@@ -15,13 +16,16 @@ use std::sync::Arc;
 
 use alloy_primitives::{
     Address, U256, address,
-    map::{AddressMap, B256Set},
+    map::{AddressMap, B256Set, FbMap},
 };
-use kestrel_protocol::{Amendment, Changes, TxHash, undone::as_reverted};
+use kestrel_protocol::{
+    Amendment, Changes, TxHash,
+    undone::{Effects, as_reverted, call_id, effects_in},
+};
 use revm::context::JournalEntry;
 use smallvec::SmallVec;
 
-use crate::{AccountView, StateView};
+use crate::{AccountView, Executed, StateView, Tx, repeats};
 
 pub const ADDRESS: Address = address!("0xb10cced000000000000000000000000000007447");
 const COUNT_SLOT: U256 = U256::from_limbs([0, 0, 1 << 32, 0]);
@@ -43,6 +47,8 @@ pub fn is_blocked(view: &dyn StateView, wallet: Address) -> bool {
 pub struct Index {
     wallets: Arc<AddressMap<bool>>,
     refused: Arc<B256Set>,
+    /// The calls among those. One that is listed with two results has `None`, which no run matches.
+    effects: Arc<FbMap<16, Option<Effects>>>,
 }
 
 impl Index {
@@ -53,10 +59,20 @@ impl Index {
             (Address::from_word(wallet.into()), storage(&wallet) == BLOCKED)
         };
         let hash = |nth: u64| TxHash::from(storage(&(REFUSED_COUNT_SLOT + U256::from(nth))));
-        Self {
-            wallets: Arc::new((1..=storage(&COUNT_SLOT).to()).map(entry).collect()),
-            refused: Arc::new((1..=storage(&REFUSED_COUNT_SLOT).to()).map(hash).collect()),
+        let wallets = Arc::new((1..=storage(&COUNT_SLOT).to()).map(entry).collect());
+        let mut this = Self { wallets, ..Self::default() };
+        (1..=storage(&REFUSED_COUNT_SLOT).to()).for_each(|nth| _ = this.list(hash(nth)));
+        this
+    }
+
+    /// It says whether the hash is new.
+    fn list(&mut self, hash: TxHash) -> bool {
+        let is_new = Arc::make_mut(&mut self.refused).insert(hash);
+        if let Some((call, effects)) = effects_in(&hash).filter(|_| is_new) {
+            let entry = Arc::make_mut(&mut self.effects).entry(call);
+            entry.and_modify(|it| *it = None).or_insert(Some(effects));
         }
+        is_new
     }
 
     #[inline]
@@ -69,9 +85,21 @@ impl Index {
         self.refused.contains(hash)
     }
 
+    /// Whether an undone block limits what it may do.
     #[inline]
-    pub fn had_reverted(&self, hash: &TxHash) -> bool {
-        self.refused.contains(&as_reverted(*hash))
+    pub fn has_run_before(&self, hash: &TxHash) -> bool {
+        self.refused.contains(&as_reverted(*hash)) || self.effects.contains_key(&call_id(hash))
+    }
+
+    /// Whether this run would succeed in a way that its first did not.
+    pub(crate) fn forbids(&self, tx: &Tx, executed: &Executed) -> bool {
+        let effects = || {
+            repeats::effects(&executed.logs, repeats::sum_of_parties(tx.sender, &executed.parties))
+        };
+        let differ = |first: &Option<Effects>| *first != Some(effects());
+        executed.success
+            && (self.refused.contains(&as_reverted(tx.hash))
+                || self.effects.get(&call_id(&tx.hash)).is_some_and(differ))
     }
 
     /// Takes an amendment's lists, and returns the writes that keep the storage the same.
@@ -93,7 +121,7 @@ impl Index {
         }
         storage.push((COUNT_SLOT, U256::from(all.len())));
         for &hash in refused.iter() {
-            if Arc::make_mut(&mut self.refused).insert(hash) {
+            if self.list(hash) {
                 storage.push((REFUSED_COUNT_SLOT + U256::from(self.refused.len()), hash.into()));
             }
         }

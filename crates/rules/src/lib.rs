@@ -19,7 +19,7 @@
 //!   before the bound above, which it may exceed by one block's work.
 //! - A hash that has been refused is never included.
 //! - A refused transaction leaves no trace in the state or the receipts, so the included ones alone
-//!   are a valid Ethereum block.
+//!   are a valid Ethereum block, but for the [stand-ins](repeats) that follow a recovery.
 //! - Balances and the unpaid fees always sum to `TOTAL_SUPPLY`, and the gateway's balance moves
 //!   only by legs.
 //! - No included transaction is from a [blocked] wallet, carries its authorization, or moves its coin.
@@ -37,6 +37,7 @@ mod executor;
 pub mod legs;
 pub mod meter;
 mod outcome;
+pub mod repeats;
 mod serial;
 mod tx;
 pub mod v1;

@@ -13,6 +13,7 @@ use kestrel_protocol::{
 };
 
 use crate::meter::{Work, weights};
+use crate::repeats::sum_of_parties;
 use crate::tx::Summary;
 use crate::{BlockEnv, Boundary, Chunked, CrossBlockState, Executed, Tx};
 
@@ -25,6 +26,8 @@ pub struct Receipt {
     pub logs: Vec<Log>,
     /// All that it cost to run and to include. No root covers this.
     pub work: Work,
+    /// A checksum of the accounts whose coin it moved, which no log shows. No root covers this either.
+    pub parties: u32,
 }
 
 impl Receipt {
@@ -92,10 +95,11 @@ impl Body {
     }
 
     pub(crate) fn include(&mut self, tx: &Arc<Tx>, executed: Executed, legs: Option<TxLegs>) {
-        let Executed { success, gas_used, logs, work, .. } = executed;
+        let Executed { success, gas_used, logs, work, parties, .. } = executed;
+        let parties = sum_of_parties(tx.sender, &parties);
         let work = work + weights::transaction(tx.raw.len());
         let cumulative_gas_used = self.gas_used() + gas_used;
-        self.receipts.push(Receipt { success, gas_used, cumulative_gas_used, logs, work });
+        self.receipts.push(Receipt { success, gas_used, cumulative_gas_used, logs, work, parties });
         self.txs.push(tx.clone());
         self.legs.extend(legs);
     }

@@ -131,13 +131,30 @@ fn counted(world: &World) -> impl Iterator<Item = Seen> + use<> {
 /// A restore whose review lacks some of the records of the lost blocks, and some proofs of their commits.
 /// It returns whether a refusal was left off the list, and whether a final payment ran again.
 pub fn run_with_lost_evidence(seed: u64) -> (bool, bool) {
-    let (mut lost, mut world) = (play(seed, STEPS), play(seed, STEPS / 2));
+    restore_with_lost_evidence(play(seed, STEPS / 2), play(seed, STEPS)).1
+}
+
+/// The same on a chain that has never had a limit, and so has none once its blocks have passed the fence.
+pub fn run_with_lost_evidence_and_no_limit(seed: u64) -> (bool, bool) {
+    let [world, lost] = [STEPS / 2, STEPS].map(|steps| {
+        let mut world = World::new(seed, Shape { wallets: WALLETS + 2, ..Shape::drawn(seed) });
+        world.is_chaotic = true;
+        world.run_with_load(steps * STEP_MS);
+        world
+    });
+    let (world, seen) = restore_with_lost_evidence(world, lost);
+    assert_eq!(world.ledger.machine.deadlines(), None);
+    seen
+}
+
+fn restore_with_lost_evidence(mut world: World, mut lost: World) -> (World, (bool, bool)) {
     let undone = world.promises.committed.len();
     let unlisted = world.restore_after(&mut lost, 0.15);
     world.run_with_load(10_000);
     finish(&mut world);
     let mut included = world.promises.committed[undone..].iter().flat_map(|block| &block.txs);
-    (unlisted > 0, included.any(|tx| lost.promises.list.deadlines.included.contains(&tx.hash)))
+    let has_rerun = included.any(|tx| lost.promises.list.deadlines.included.contains(&tx.hash));
+    (world, (unlisted > 0, has_rerun))
 }
 
 /// Once faults have stopped and the clocks agree, the chain pays again.

@@ -124,6 +124,12 @@ fn seeds_pay_nothing_that_had_failed_whichever_records_and_proofs_a_restore_lack
 }
 
 #[test]
+fn seeds_with_no_deadlines_pay_nothing_that_had_failed_whatever_a_restore_lacks() {
+    let (runs, is_chosen) = run_seeds_or("0..12", deadlines::run_with_lost_evidence_and_no_limit);
+    assert!(runs.contains(&(true, true)) || is_chosen, "only {runs:?}");
+}
+
+#[test]
 fn seeds_keep_every_promise_and_predict_rightly_while_banks_aim_their_edits_at_legs() {
     let (runs, is_chosen) = run_seeds_or("0..48", |seed| {
         let promises = hostile_banks::run(seed).promises;

@@ -96,7 +96,7 @@ impl World {
         let last = evidence.granted(&head, |hash| undone.iter().any(|it| it.0 == *hash), |_| true);
         let grant = Grant {
             after,
-            had_deadlines: lost.ledger.machine.deadlines().is_some(),
+            log_ahead_ms: self.log.clock.now_ms.checked_signed_diff(clock.now_ms).unwrap(),
             spared: last.as_ref().map(|it| it.spared),
             postponed: last.map(|it| it.last_blocks[0].postponed.clone()).unwrap_or_default(),
         };
@@ -120,7 +120,7 @@ impl World {
         list.amendments.split_off(&number);
         list.amendments.insert(number, Amendment { refused: refused.into(), ..due });
         list.deadlines.spared_to = spared_to;
-        list.deadlines.fence_ms = machine.heartbeat().time_ms;
+        list.deadlines.fence_ms = machine.heartbeat().time_ms.max(self.log.clock.now_ms);
         list.deadlines.refused_before = all_refused;
         list.deadlines.inherit(&lost.promises.list.deadlines);
         list.follow(Cause::Other, &self.ledger);

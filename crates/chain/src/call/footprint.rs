@@ -10,7 +10,7 @@ use kestrel_state::{Side, State};
 use revm::context::Transaction;
 use revm::state::EvmState;
 
-use super::rerun::{Diverges, Rerun, tx_env};
+use super::rerun::{Diverges, Rerun};
 use super::transfers::{self, COIN, Transfers};
 use crate::Block;
 
@@ -89,7 +89,7 @@ pub fn footprint(parent: &Block, block: &Block) -> Result<Footprint, Diverges> {
     let opening = View::from(state.clone()).in_block(block.env.clone());
     let mut rerun = Rerun::<Transfers>::new(&opening);
     for (index, (tx, receipt)) in (0..).zip(block.txs.iter().zip(&block.receipts)) {
-        let env = tx_env(tx.sender, &tx.raw)?;
+        let env = rerun.as_it_ran(tx.sender, &tx.raw, receipt.success)?;
         let price = env.effective_gas_price(block.env.base_fee().into());
         let (done, Transfers { logs, .. }) = rerun.inspect(env, Transfers::default())?;
         Diverges::check_gas(tx.hash, done.result.tx_gas_used(), receipt.gas_used)?;

@@ -1,12 +1,12 @@
 //! Runs a block's transactions again, on plain revm.
 //!
 //! A refused transaction leaves nothing behind, so the included ones alone give the block's state.
-//! None of the chain's own rules is checked again.
+//! None of the chain's own rules is checked again, so only its receipt shows that one had a stand-in.
 
 use alloy_primitives::{Address, Bytes};
 use alloy_rpc_types_trace::geth::GethTrace;
 use kestrel_protocol::{BlockHash, TxHash, tx::decode};
-use kestrel_rules::{StateView, evm};
+use kestrel_rules::{StateView, evm, repeats};
 use revm::context::{TxEnv, result::ResultAndState};
 use revm::database::WrapDatabaseRef;
 use revm::handler::{MainnetContext, MainnetEvm};
@@ -45,10 +45,25 @@ impl<'a, I: Inspector<Context<'a>> + Default> Rerun<'a, I> {
     }
 
     /// Runs the next transaction, and only keeps its writes.
-    pub fn skip(&mut self, sender: Address, raw: &Bytes) -> Result<(), Diverges> {
-        let done = self.evm.transact(tx_env(sender, raw)?).map_err(diverges)?;
+    pub fn skip(&mut self, sender: Address, raw: &Bytes, success: bool) -> Result<(), Diverges> {
+        let tx = self.as_it_ran(sender, raw, success)?;
+        let done = self.evm.transact(tx).map_err(diverges)?;
         self.overlay().commit(done.state);
         Ok(())
+    }
+
+    /// The next transaction, or its [stand-in](repeats) if only that explains the receipt's `success`.
+    pub(super) fn as_it_ran(
+        &mut self,
+        sender: Address,
+        raw: &Bytes,
+        success: bool,
+    ) -> Result<TxEnv, Diverges> {
+        let tx = tx_env(sender, raw)?;
+        if success || !self.evm.transact(tx.clone()).map_err(diverges)?.result.is_success() {
+            return Ok(tx);
+        }
+        tx_env(sender, &repeats::stand_in(raw).ok_or_else(|| diverges("it has no stand-in"))?)
     }
 
     /// Leaves it to the caller to keep the writes.
@@ -65,13 +80,15 @@ impl<'a, I: Inspector<Context<'a>> + Default> Rerun<'a, I> {
 
 impl Rerun<'_> {
     /// Runs the next transaction, which has this hash and this place. Also returns its gas.
+    /// `success` is false only if its receipt shows a failure.
     pub fn trace(
         &mut self,
         (hash, sender, raw): (TxHash, Address, &Bytes),
+        success: bool,
         (block_hash, index): (BlockHash, u32),
         tracer: Tracer,
     ) -> Result<(GethTrace, u64), TraceError> {
-        let tx = tx_env(sender, raw)?;
+        let tx = self.as_it_ran(sender, raw, success)?;
         let (done, mut tracer) = self.inspect(tx.clone(), tracer)?;
         let place = TransactionContext::default().with_block_hash(block_hash).with_tx_hash(hash);
         tracer.finish(Some(place.with_tx_index(index as usize)), &tx, &done, self.overlay());
@@ -80,7 +97,7 @@ impl Rerun<'_> {
     }
 }
 
-pub(super) fn tx_env(sender: Address, raw: &Bytes) -> Result<TxEnv, Diverges> {
+fn tx_env(sender: Address, raw: &Bytes) -> Result<TxEnv, Diverges> {
     Ok(evm::tx_env(sender, &decode(raw).map_err(diverges)?))
 }
 

@@ -14,7 +14,7 @@ use crate::harness::*;
 use crate::probe::{self, Call};
 
 /// Commits a block that opens with `amendment`, and has the reference executor make it too.
-fn block_with(chain: &mut Harness, amendment: Option<Amendment>) -> Arc<Block> {
+pub fn block_with(chain: &mut Harness, amendment: Option<Amendment>) -> Arc<Block> {
     chain.cut();
     let mut answer = |_, question: &_| match chain.answer(question) {
         Answer::End { end_ms, .. } => Some(Answer::End { end_ms, amendment: amendment.clone() }),

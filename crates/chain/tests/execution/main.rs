@@ -18,6 +18,7 @@ mod plain_runs;
 mod probe;
 mod properties;
 mod rebuilding;
+mod repeating;
 mod sample;
 mod speculating;
 mod standard_contracts;

@@ -149,6 +149,7 @@ fn serve_log(
         let record = before.0.checked_sub(1).and_then(|at| history.records.get(at as usize));
         let end = Position(history.records.len() as u64);
         ready(Ok(LogChecked {
+            fork: None,
             end,
             generation,
             forced_s: *forced_s.borrow(),

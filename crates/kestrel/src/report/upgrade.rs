@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, fmt};
 
 use kestrel_node::survey::NodeReport;
+use kestrel_protocol::Fork;
 use serde::Serialize;
 
 use super::{SHOWN, some_of};
@@ -62,6 +63,9 @@ pub struct Upgrade {
     protocol_version: u64,
     /// The nodes that lack it, or are down.
     waiting_for: Vec<String>,
+    /// An activation would stop short of it, since a participant has no key of its own yet.
+    #[serde(skip)]
+    awaits_own_keys: bool,
 }
 
 impl Upgrade {
@@ -70,7 +74,11 @@ impl Upgrade {
         let best = nodes.iter().filter_map(newest).max().filter(|best| *best > active.into())?;
         let behind = nodes.iter().filter(|node| newest(node) < Some(best));
         let waiting_for = behind.map(|node| node.name.clone()).collect();
-        Some(Self { protocol_version: best, waiting_for })
+        let says_so =
+            |it: &NodeReport| it.details.get("awaitsOwnKeys").is_some_and(|it| *it == true);
+        let awaits_own_keys = Fork::TwoOfficers.is_active_in(active)
+            && nodes.iter().any(|it| it.leads() && says_so(it));
+        Some(Self { protocol_version: best, waiting_for, awaits_own_keys })
     }
 }
 
@@ -78,6 +86,7 @@ impl fmt::Display for Upgrade {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Protocol version {} waits for ", self.protocol_version)?;
         match self.waiting_for.len() {
+            0 if self.awaits_own_keys => f.write_str("the officers, and then for an activation"),
             0 => f.write_str("`kestrel operator activate`"),
             1..=SHOWN => write!(f, "{} to run it", self.waiting_for.join(", ")),
             count => write!(f, "{count} nodes to run it"),

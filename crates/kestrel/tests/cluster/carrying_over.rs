@@ -561,7 +561,7 @@ async fn a_chain_restored_at_version_5_reopens_with_no_old_right_once_version_6_
 
     run(&hosts, "operator reopen --confirm-end")
         .await
-        .failed_naming(&["no new one: 42", "operator activate"]);
+        .failed_naming(&["only protocol version 7", "operator activate"]);
     // As the command of the earlier release would.
     let (ledger, limit) =
         (cluster.operator_net().unwrap().group(Role::Ledger), Duration::from_secs(3));
@@ -578,9 +578,13 @@ async fn a_chain_restored_at_version_5_reopens_with_no_old_right_once_version_6_
         accepted: None,
     };
     let refusal = ledger.call(&end, 10 * limit).await.unwrap_err();
-    assert!(refusal.to_string().contains("no new one: 42"), "{refusal}");
+    assert!(refusal.to_string().contains("only protocol version 7"), "{refusal}");
 
     assert!(run(&hosts, "operator activate").await.succeeded().contains("version 6 waits"));
+    run(&hosts, "operator rejoin").await.failed_naming(&["not_activated", "participant's own key"]);
+    let status =
+        async || run(&hosts, "status").await.stdout.find("waits for the officers, and then");
+    eventually("the status name the officers", status).await;
     let rotate = "operator rotate-token approver --token-file deployment/approver.token";
     run(&hosts, &format!("{rotate} --new-token-file second")).await.succeeded();
     let key = B256::from(files::read_genesis(&cluster.genesis).unwrap().confirmers["alder"]);
@@ -645,13 +649,19 @@ async fn with_the_old_entries_removed_the_tables_show_what_banks_took_back() {
     Hosts::kill(&mut nodes).await;
     old_pieces.iter().chain(&old_snapshots).for_each(|it| _ = fs::remove_file(it));
 
-    let _nodes = restore(&hosts, &cluster, 1).await;
+    let _nodes = restore_backup(&hosts, &cluster, 1).await;
+    let log = cluster.of_role(Role::Ledger).next().unwrap().log_file();
+    eventually("the warning", async || fs::read_to_string(&log).unwrap().find("are gone")).await;
+    // A later try might read them, so nothing that cannot be undone is assumed until the operator says so.
+    let acts = run(&hosts, "operator acts").await.succeeded();
+    assert!(!ids.iter().any(|id| acts.contains(id)), "{acts}");
+    let reopen = "operator reopen --accept-lost-refusals --without-archive";
+    let reopens = async || run(&hosts, reopen).await.code.filter(|code| *code == 0);
+    eventually("the end of the review", reopens).await;
     let acts = run(&hosts, "operator acts").await.succeeded();
     for (id, act) in ids.iter().zip(["closed", "reduced", "unaccepted"]) {
         assert!(acts.lines().any(|it| it.contains(id) && it.contains(act)), "{act} in {acts}");
     }
-    let log = cluster.of_role(Role::Ledger).next().unwrap().log_file();
-    eventually("the warning", async || fs::read_to_string(&log).unwrap().find("are gone")).await;
 }
 
 async fn as_owner(hosts: &Hosts, line: String) -> Ran {

@@ -29,7 +29,7 @@ use crate::{
     bootstrapping::stalled_saying,
     forcing::{force, lose_all_but, order, start_group},
     forging::{append, append_unchecked},
-    harness::{Devnet, coins, eventually, once, outcome},
+    harness::{Devnet, Ran, coins, eventually, once, outcome},
     losing_every_disk::{objects, until_archived},
     outlasting::set_fault,
     restoring::{reopen, reopen_without_consent, restore, until_review_has_begun},
@@ -445,8 +445,13 @@ async fn the_archive_alone_keeps_an_expiry_when_a_recovery_undoes_the_limit() {
     let followers = destroy_followers(&mut net).await;
     force(&mut net, Role::Ledger, "ledger-3").await;
     followers.iter().for_each(|name| net.restart(name));
+    until_review_has_begun(&net.client.cluster).await;
+    let is_listed = |ran: &Ran| ran.stdout.contains("of undone blocks that are kept: 1.");
+    let listing = async || Some(net.run(&["operator", "reopen"]).await).filter(is_listed);
+    eventually("the expiry on the list", listing).await;
     reopen(&net).await;
-    assert_eq!(outcome(&net.client, tx.hash).await.reason.as_deref(), Some("refused_before"));
+    // The log still has it, so the fence refuses it before the list does.
+    assert_eq!(outcome(&net.client, tx.hash).await.reason.as_deref(), Some("expired"));
     assert_nothing_was_paid(&net).await;
 }
 

@@ -39,6 +39,9 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 /// After a stall of the machine, any node may be behind and any group between leaders for a while.
 const PATIENCE: Duration = Duration::from_secs(30);
 
+/// What a review finds changes while its followers start.
+const MOST_SHOWINGS: usize = 20;
+
 /// The smallest cluster that survives the loss of any one process, with quick blocks.
 const SMALL: &[(&str, &str)] = &[
     ("--base-port", "0"),
@@ -133,11 +136,23 @@ pub fn program() -> String {
     release
 }
 
+/// Runs `kestrel ARGS` as an operator would. A consent with no value covers only what `reopen` has
+/// shown, so that is run again whenever it asks for nothing else.
+pub async fn kestrel(dir: &Path, args: &[&str]) -> Ran {
+    for _ in 1..MOST_SHOWINGS {
+        let ran = kestrel_once(dir, args).await;
+        if !ran.stderr.contains("covers only what the last run had shown") {
+            return ran;
+        }
+    }
+    kestrel_once(dir, args).await
+}
+
 /// Runs `kestrel ARGS` to its end, in `dir`.
 ///
 /// The kernel shares the cores equally between sessions, so the command has its own. On a busy
 /// machine, an audit would otherwise get one thread's share beside the cluster's hundreds.
-pub async fn kestrel(dir: &Path, args: &[&str]) -> Ran {
+pub async fn kestrel_once(dir: &Path, args: &[&str]) -> Ran {
     let mut command = Command::new("setsid");
     let run = command.arg(program()).args(args).current_dir(dir).kill_on_drop(true).output();
     let output = tokio::time::timeout(TIMEOUT, run).await.expect("the command ends").unwrap();

@@ -73,7 +73,7 @@ async fn a_backup_with_no_approver_reopens_only_under_version_6_and_its_banks_th
     let reopen = "operator reopen --without-archive --accept-lost-refusals";
     run(&net, reopen).await.failed_naming(&["version 3", "operator activate"]);
     run(&net, "operator activate").await.succeeded();
-    run(&net, reopen).await.failed_naming(&["no new one", "approver", "operator activate"]);
+    run(&net, reopen).await.failed_naming(&["only protocol version 7", "operator activate"]);
     register_own_keys(&net).await;
     run(&net, "operator activate").await.succeeded();
     assert!(run(&net, reopen).await.succeeded().contains("have yet to rejoin"));

@@ -7,7 +7,7 @@ use alloy_primitives::{Address, B256, U64, U256};
 use kestrel::{client::Client, wallet::DEV_KEYS};
 use kestrel_chain::testing::Wallet;
 use kestrel_net::files;
-use kestrel_protocol::{Role, genesis::COIN, log::SignedTx};
+use kestrel_protocol::{Role, VERSION, genesis::COIN, log::SignedTx};
 use nix::sys::signal::Signal;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -24,6 +24,7 @@ use crate::{
 };
 
 const FIXTURE: &str = "0.1.0-in-flight";
+const SENT_WITHOUT_PROVERS: usize = 4;
 const PAYEE: Address = Address::repeat_byte(0xbb);
 
 #[derive(Serialize, Deserialize)]
@@ -50,9 +51,24 @@ pub async fn assert_goes_on(net: &Devnet) {
 
 /// If its holds `may_last`, the leg that a revocation waits for may still commit.
 pub async fn assert_goes_on_with_holds(net: &Devnet, may_last: bool) {
-    let InFlight { accepted_late, open, version } =
-        files::read_json(&net.home().join("open.json")).unwrap();
-    let client = &net.client;
+    assert_ends_as(net, read_in_flight(net), coins(1), may_last).await;
+}
+
+/// For a restore whose lost history never made the fixture's blocks in flight final.
+pub async fn assert_goes_on_past_a_fence(net: &Devnet) {
+    let mut in_flight = read_in_flight(net);
+    for (_, status, reason) in in_flight.open.iter_mut().rev().take(SENT_WITHOUT_PROVERS) {
+        (*status, *reason) = ("refused".into(), Some("expired".into()));
+    }
+    assert_ends_as(net, in_flight, U256::ZERO, false).await;
+}
+
+fn read_in_flight(net: &Devnet) -> InFlight {
+    files::read_json(&net.home().join("open.json")).unwrap()
+}
+
+async fn assert_ends_as(net: &Devnet, in_flight: InFlight, to_be_paid: U256, may_last: bool) {
+    let (InFlight { accepted_late, open, version }, client) = (in_flight, &net.client);
     let generation: U256 = client.rpc("kestrel_getGeneration", json!([])).await.unwrap();
     for (hash, status, reason) in open {
         let ended = outcome(client, hash).await;
@@ -66,7 +82,7 @@ pub async fn assert_goes_on_with_holds(net: &Devnet, may_last: bool) {
         }
     }
     let paid: U256 = client.rpc("eth_getBalance", json!([PAYEE, "latest"])).await.unwrap();
-    assert_eq!(paid, coins(1));
+    assert_eq!(paid, to_be_paid);
 
     let refused = refused_withdrawal(accepted_late);
     assert!(client.rpc::<B256>("eth_sendRawTransaction", json!([refused.raw])).await.is_err());
@@ -75,7 +91,8 @@ pub async fn assert_goes_on_with_holds(net: &Devnet, may_last: bool) {
     let nonce = json!([refused.sender, "latest"]);
     assert_eq!(client.rpc::<U64>("eth_getTransactionCount", nonce).await.unwrap(), U64::ZERO);
     let active = net.status_with("protocolVersion").await["protocolVersion"].as_u64().unwrap();
-    assert!(if version < 5 { active >= 5 } else { active == version }, "{active}");
+    let expected = if generation.is_zero() { version } else { VERSION.into() };
+    assert!(if version < 5 { active >= 5 } else { active == expected }, "{active}");
     register_own_keys(net).await;
     activate(net, &[]).await;
     let first = outcome(client, refused.hash).await;

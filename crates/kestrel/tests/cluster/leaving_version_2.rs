@@ -18,7 +18,7 @@ use crate::{
     forging::append,
     harness::{Devnet, eventually, once, outcome, pay},
     leaving_version_1::{Outcome, assert_goes_on, write_in_flight},
-    upgrading::{restore_everything, start_on_fixture, unpack},
+    upgrading::{reopen_fixture, restore_everything, start_on_fixture, unpack},
 };
 
 const FIXTURE: &str = "0.2.0-in-flight";
@@ -75,7 +75,7 @@ pub async fn start_on_archive(fixture: &str) -> Devnet {
         .succeeded();
     }
     net.resume(&[]).await;
-    net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
+    reopen_fixture(&net).await;
     net
 }
 

@@ -2,7 +2,7 @@
 //! folders, its backup or its archive.
 
 use crate::{
-    leaving_version_1::{assert_goes_on, assert_goes_on_with_holds},
+    leaving_version_1::{assert_goes_on, assert_goes_on_past_a_fence, assert_goes_on_with_holds},
     leaving_version_2::start_on_archive,
     leaving_version_3::write_with_archive,
     upgrading::{restore_everything, start_on_fixture},
@@ -22,7 +22,7 @@ async fn the_folders_and_the_backup_of_release_0_4_open_whole() {
 
 #[tokio::test]
 async fn the_archive_of_release_0_4_brings_its_chain_back() {
-    assert_goes_on(&start_on_archive(FIXTURE).await).await;
+    assert_goes_on_past_a_fence(&start_on_archive(FIXTURE).await).await;
 }
 
 #[tokio::test]

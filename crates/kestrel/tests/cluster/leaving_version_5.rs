@@ -2,7 +2,7 @@
 //! folders, its backup or its archive. That release wrote the fixture as `leaving_version_4` does.
 
 use crate::{
-    leaving_version_1::{assert_goes_on, assert_goes_on_with_holds},
+    leaving_version_1::{assert_goes_on, assert_goes_on_past_a_fence, assert_goes_on_with_holds},
     leaving_version_2::start_on_archive,
     upgrading::{restore_everything, start_on_fixture},
 };
@@ -21,5 +21,5 @@ async fn the_folders_and_the_backup_of_release_0_5_open_whole() {
 
 #[tokio::test]
 async fn the_archive_of_release_0_5_brings_its_chain_back() {
-    assert_goes_on(&start_on_archive(FIXTURE).await).await;
+    assert_goes_on_past_a_fence(&start_on_archive(FIXTURE).await).await;
 }

@@ -10,7 +10,9 @@ use nix::sys::signal::Signal;
 
 use crate::{
     harness::{Devnet, coins, outcome, pay},
-    leaving_version_1::{Outcome, assert_goes_on, assert_goes_on_with_holds},
+    leaving_version_1::{
+        Outcome, assert_goes_on, assert_goes_on_past_a_fence, assert_goes_on_with_holds,
+    },
     leaving_version_2::start_on_archive,
     leaving_version_3::write_with_archive_after,
     upgrading::{restore_everything, start_on_fixture},
@@ -30,7 +32,7 @@ async fn the_folders_and_the_backup_of_version_6_open_whole() {
 
 #[tokio::test]
 async fn the_archive_of_version_6_brings_its_chain_back() {
-    assert_goes_on(&start_on_archive(FIXTURE).await).await;
+    assert_goes_on_past_a_fence(&start_on_archive(FIXTURE).await).await;
 }
 
 /// The deadlines are then turned off, since what is in flight must outlast the fixture's age.

@@ -108,7 +108,8 @@ async fn check(net: &Devnet, last: u64) {
         let mut rerun = Rerun::new(&opening);
         for (index, tx) in (0..).zip(&block.txs) {
             let tracer = Tracer::new(&from_value(options.clone()).unwrap(), usize::MAX).unwrap();
-            let trace = rerun.trace((tx.hash, tx.sender, &tx.raw), (block.hash(), index), tracer);
+            let trace =
+                rerun.trace((tx.hash, tx.sender, &tx.raw), true, (block.hash(), index), tracer);
             let answer = ask(client, "debug_traceTransaction", json!([tx.hash, options])).await;
             assert_eq!(answer, json!(trace.unwrap().0));
             let balance = ask(client, "eth_getBalance", json!([tx.sender, number])).await;

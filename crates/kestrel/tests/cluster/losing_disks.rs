@@ -25,6 +25,8 @@ const PAYEE: Address = Address::repeat_byte(0xaa);
 struct Confirmed {
     accepted: Vec<B256>,
     allocations: Vec<B256>,
+    /// Those of `accepted` that were not final when a review ended, and so may be refused.
+    in_flight: Vec<B256>,
 }
 
 struct Scene {
@@ -49,14 +51,19 @@ async fn keep_busy(client: Client, key: B256, confirmed: Arc<Mutex<Confirmed>>) 
     }
 }
 
+fn start_load(net: &Devnet, confirmed: &Arc<Mutex<Confirmed>>) -> JoinSet<()> {
+    DEV_KEYS[1..4]
+        .iter()
+        .map(|key| keep_busy(net.client.clone(), *key, confirmed.clone()))
+        .collect()
+}
+
 impl Scene {
     async fn start(role: Role) -> Self {
         let (ledgers, logs) = if role == Role::Ledger { ("5", "1") } else { ("1", "5") };
         let net = Devnet::start(&["--ledgers", ledgers, "--logs", logs, "--confirmers", "1"]).await;
-        let (confirmed, mut load) = (Arc::default(), JoinSet::new());
-        for key in &DEV_KEYS[1..4] {
-            load.spawn(keep_busy(net.client.clone(), *key, Arc::clone(&confirmed)));
-        }
+        let confirmed = Arc::default();
+        let load = start_load(&net, &confirmed);
         pay(&net.client, DEV_KEYS[0], PAYEE).await;
         let leader = net.leader(role).await;
         let mut replicas: Vec<_> =
@@ -126,10 +133,29 @@ impl Scene {
         eventually(&format!("the status `{words}`"), says).await;
     }
 
+    /// The load pauses meanwhile, so that it is known which payments the review may refuse.
+    async fn reopen(&mut self) {
+        self.until_status_says("`kestrel operator reopen`").await;
+        self.load.shutdown().await;
+        let accepted = self.confirmed.lock().unwrap().accepted.clone();
+        for hash in accepted {
+            let ask = async || {
+                self.net.client.rpc("kestrel_getTransactionStatus", json!([hash])).await.ok()
+            };
+            let report: Value = eventually("a status", ask).await;
+            if report["status"] != "finalized" {
+                self.confirmed.lock().unwrap().in_flight.push(hash);
+            }
+        }
+        crate::restoring::reopen_without_consent(&self.net).await;
+        self.go_on().await;
+        self.load = start_load(&self.net, &self.confirmed);
+    }
+
     async fn nothing_is_lost(mut self) {
         self.net.leader(self.role).await;
         self.load.shutdown().await;
-        let Confirmed { accepted, allocations } = self.confirmed.lock().unwrap().clone();
+        let Confirmed { accepted, allocations, in_flight } = self.confirmed.lock().unwrap().clone();
         let client = &self.net.client;
         for id in allocations {
             let token = &client.cluster.banks[0].token;
@@ -138,7 +164,13 @@ impl Scene {
             assert_eq!(found.await.unwrap()["state"], "live", "allocation {id}");
         }
         for hash in accepted {
-            assert_eq!(outcome(client, hash).await.status, "finalized");
+            let ended = outcome(client, hash).await;
+            let is_fenced = in_flight.contains(&hash)
+                && matches!(
+                    ended.reason.as_deref(),
+                    Some("expired" | "earlier_transaction_refused")
+                );
+            assert!(ended.status == "finalized" || is_fenced, "{hash}: {:?}", ended.reason);
         }
         pay(client, DEV_KEYS[0], PAYEE).await;
         self.net.run(&["audit"]).await.succeeded();
@@ -223,8 +255,7 @@ async fn a_site_is_lost_and_then_a_process_restarts_and_a_machine_reboots(role: 
     }
     scene.net.force(&recover).await.succeeded();
     if role == Role::Ledger {
-        scene.until_status_says("`kestrel operator reopen`").await;
-        crate::restoring::reopen_without_consent(&scene.net).await;
+        scene.reopen().await;
     }
     scene.go_on().await;
     for name in [lost, also_lost] {

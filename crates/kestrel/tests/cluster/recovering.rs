@@ -1,10 +1,10 @@
 //! Replacing a replica, restoring a backup, and recovering a group by force.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use alloy_primitives::{Address, U64, U256};
 use kestrel::{client::Client, wallet::DEV_KEYS};
-use kestrel_protocol::Role;
+use kestrel_protocol::{Role, activation::GetSupport};
 use serde_json::{Value, json};
 
 use crate::{
@@ -151,6 +151,15 @@ async fn undo_a_refusal(reopens_before_emptying: bool) {
 
     until_logged(&net, &LEDGERS, "the record of the undone blocks has no known gap").await;
     if reopens_before_emptying {
+        // The recovery may have undone an activation, which every node must then agree to again.
+        for name in ["builder-1", "verifier-1"] {
+            let alarm = net.node(name).data_dir.join("alarm.json");
+            eventually("its alarm", async || fs::metadata(&alarm).ok()).await;
+            net.kill(name).await;
+            net.restart(name);
+            let (node, limit) = (net.acting_as(survivor).peer(name), Duration::from_secs(5));
+            eventually("its promise", async || node.call(&GetSupport {}, limit).await.ok()).await;
+        }
         let ran = net.run(&["operator", "reopen", "--confirm-end"]).await;
         assert!(ran.code == Some(0) && ran.stderr.is_empty(), "{ran:?}");
     }

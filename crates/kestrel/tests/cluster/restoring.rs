@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 
 use crate::{
     bootstrapping::stalled_saying,
-    harness::{Devnet, coins, eventually, outcome, pay},
+    harness::{Devnet, coins, eventually, once, outcome, pay},
     load::Load,
 };
 
@@ -186,12 +186,18 @@ async fn a_restore_shows_to_every_client_and_stays_shut_until_the_operator_reope
         "closed_for_review"
     );
 
-    // Had the leg not waited for the review, it would have settled before the freeze.
-    let (waiting, _) = client.withdraw(DEV_KEYS[2], allocation, "bank-02", coins(2)).await.unwrap();
+    // A leg that was taken now could settle before the freeze.
+    let (hasty, key) = (once(&client), DEV_KEYS[2]);
+    let is_shed = async || {
+        let sent = hasty.withdraw(key, allocation, "bank-02", coins(2)).await;
+        sent.expect_err("it was accepted").to_string().find("closed for review")
+    };
+    eventually("a send shed", is_shed).await;
     net.run(&ROTATE).await.succeeded();
     net.run(&["audit"]).await.succeeded();
     net.run(&["operator", "freeze", "bank-01"]).await.succeeded();
     net.run(&["operator", "reopen", "--confirm-end"]).await.succeeded();
+    let (waiting, _) = client.withdraw(key, allocation, "bank-02", coins(2)).await.unwrap();
     assert_eq!(outcome(&client, waiting).await.reason.as_deref(), Some("bank_frozen"));
     assert_generation(&net, 1).await;
     assert_eq!(balance(&client).await.unwrap_err()["reason"], "unauthenticated");

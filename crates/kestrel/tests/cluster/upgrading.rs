@@ -120,6 +120,14 @@ pub async fn start_on_fixture(name: &str) -> Devnet {
 pub async fn restore_everything(net: &mut Devnet) {
     restore_folders(net).await;
     net.resume(&[]).await;
+    reopen_fixture(net).await;
+}
+
+/// Only a devnet from before release 0.4.0 reopens without the newest version.
+pub async fn reopen_fixture(net: &Devnet) {
+    if files::read_genesis(&net.client.cluster.genesis).unwrap().single_officer {
+        net.run(&["operator", "activate"]).await.succeeded();
+    }
     net.run(&["operator", "reopen", "--accept-lost-refusals"]).await.succeeded();
 }
 

@@ -57,7 +57,7 @@ impl DeadlineState {
 }
 
 impl Ledger {
-    /// `None` on a chain that has never had a limit.
+    /// `None` on a chain that has never had a limit, unless its blocks have yet to pass a fence.
     pub fn deadlines(&self) -> Option<Deadlines> {
         let state = self.deadlines?;
         let params = &self.schedule.at(self.next_block()).params;
@@ -140,6 +140,12 @@ impl Ledger {
             Some(_) => manifest.cutoff.is_some_and(|cutoff| cutoff.spared.is_none()),
             None => manifest.end >= it.end,
         });
+        let has_had_limit = state.limit.within_ms.is_some() || state.limit.shorter.is_some();
+        if state.spared.is_none() && state.spared_until_ms.is_some() && !has_had_limit {
+            // Every record behind the fence has its outcome, and the chain is as it was before.
+            self.deadlines = None;
+            return tables.delete(ROOT, ROW);
+        }
         self.store_deadlines(state, tables);
     }
 

@@ -50,6 +50,11 @@ pub enum Error {
     #[error(transparent)]
     Activation(#[from] activation::Error),
     #[error(
+        "this needs protocol version 6, which cannot be activated until there are two officers, and they \
+         have registered each participant's own key; `kestrel status` says what is left"
+    )]
+    AwaitsOwnKeys,
+    #[error(
         "over half of the provers must be running to make their new key; send this again once they are"
     )]
     ProversMissing,
@@ -152,6 +157,7 @@ impl From<Error> for ErrorObjectOwned {
             }
             Error::Busy => (-32005, "busy", None),
             Error::OverShare => (-32005, "over_share", None),
+            Error::AwaitsOwnKeys => (-32000, "not_activated", None),
             Error::Unavailable(_) | Error::ProversMissing => (-32010, "unavailable", None),
             Error::NotArchived => (-32010, "not_archived", None),
             Error::Archive(_) => (-32010, "archive_unavailable", None),

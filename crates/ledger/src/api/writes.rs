@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     calls,
-    rules::{Action, CommandError, Done, Outcome, Party, Registry, Stage, Write},
+    rules::{Action, CommandError, Done, Ledger, Outcome, Party, Registry, Stage, Write},
 };
 
 impl Api {
@@ -101,7 +101,11 @@ impl Api {
         let check = || self.replica.read(|ledger, _| ledger.check_version(action));
         if action.needed_fork().is_some() && check().is_err() {
             Box::pin(self.replica.barrier()).await?;
-            check()?;
+            let stops_short = |it: &Ledger| it.awaits_own_keys() && !it.awaits_activation();
+            check().map_err(|refusal| match self.replica.read(|it, _| stops_short(it)) {
+                true => Error::AwaitsOwnKeys,
+                false => refusal.into(),
+            })?;
         }
         Ok(())
     }

@@ -58,7 +58,13 @@ impl Piece {
         let mut numbers =
             self.name.rsplit('/').next()?.split('-').skip(3).map(|it| it.parse().ok());
         let (generation, forced_s) = (numbers.next()??, numbers.next()??);
-        Some(LogReach { generation, forced_s, last_ms: numbers.next()??, forced_before_s: None })
+        Some(LogReach {
+            generation,
+            forced_s,
+            last_ms: numbers.next()??,
+            forced_before_s: None,
+            now_ms: None,
+        })
     }
 
     /// The last block that had committed when it was stored. Earlier releases do not say.

@@ -53,8 +53,18 @@ const RESTRICTIONS_PER_COMMAND: usize = 256;
 /// Gives a ledger that has no approver one whose token nobody has.
 const HAS_APPROVER: Restriction = Restriction::EndToken(Party::Approver, B256::ZERO);
 
-/// Why a review's search cannot finish, once it has carried over all that it could read.
-pub(crate) type Shortfall = Arc<parking_lot::Mutex<Option<(Recovery, String)>>>;
+pub(crate) type Shortfall = Arc<parking_lot::Mutex<Option<Unfinished>>>;
+
+/// Why a review's search cannot finish, once it has read all that it could.
+#[derive(Clone)]
+pub(crate) struct Unfinished {
+    pub review: Recovery,
+    pub problem: String,
+    /// Nothing can undo an edit, and the next try may read what this one could not. So edits wait until
+    /// the operator gives the rest up.
+    pub withholds_edits: bool,
+    pub is_given_up: bool,
+}
 
 /// The leader does this once in each review.
 pub(crate) async fn carry_over(
@@ -68,7 +78,14 @@ pub(crate) async fn carry_over(
     let watch = || async {
         loop {
             let began = Instant::now();
-            if let Err(error) = carry_over_once(replica, archive, replayer, shortfall).await {
+            let given_up =
+                shortfall.lock().as_ref().filter(|it| it.is_given_up).map(|it| it.review);
+            let tried = carry_over_once(replica, archive, replayer, shortfall, given_up).await;
+            // Even if it has failed, the operator must be able to go on.
+            if let Some(it) = shortfall.lock().as_mut().filter(|it| Some(it.review) == given_up) {
+                it.withholds_edits = false;
+            }
+            if let Err(error) = tried {
                 tracing::warn!(%error, "cannot carry over what the lost history restricted");
                 tokio::time::sleep(began.elapsed().clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
             }
@@ -83,6 +100,7 @@ async fn carry_over_once(
     archive: &Archive,
     replayer: &Replayer,
     shortfall: &Shortfall,
+    given_up: Option<Recovery>,
 ) -> anyhow::Result<()> {
     let Some(after) = replica.read(|it, tables| it.awaits_carry_over(tables)) else {
         return Ok(());
@@ -120,7 +138,9 @@ async fn carry_over_once(
     // The officers may have acted during the search.
     let (found, own) = (search.found, own_record(replica).await);
     anyhow::ensure!(own.carried_edits(since_ms).eq(made), "an earlier try has just applied");
-    let mut lacking = found.lacking_in(&own);
+    let may_read_more = found.unread.is_some() && replica.read(|it, _| it.needs_lost_history());
+    let mut lacking = found.lacking_in(&own, !may_read_more || given_up == Some(after));
+    let withholds_edits = lacking != found.lacking_in(&own, true);
     let is_left_over = replica.read(|ledger, _| {
         let newer =
             lacking.extract_if(.., |it| it.needs_rejoining() && !ledger.has(Fork::Rejoining));
@@ -134,7 +154,14 @@ async fn carry_over_once(
     let left_over = is_left_over.then(|| "only protocol version 6 can take all of it".to_owned());
     let problem = found.unread.or(away).or(left_over);
     if let Some(problem) = problem.filter(|_| replica.read(|it, _| it.needs_lost_history())) {
-        *shortfall.lock() = Some((after, problem.clone()));
+        let mut shortfall = shortfall.lock();
+        let is_given_up = shortfall.as_ref().is_some_and(|it| it.review == after && it.is_given_up);
+        *shortfall = Some(Unfinished {
+            review: after,
+            problem: problem.clone(),
+            withholds_edits,
+            is_given_up,
+        });
         anyhow::bail!(problem);
     }
     let end = CarryOver { after, restrictions: Vec::new(), is_last: true };
@@ -232,7 +259,7 @@ impl Found {
         self.decisions.push(decisions);
     }
 
-    fn lacking_in(&self, own: &Record) -> Vec<Restriction> {
+    fn lacking_in(&self, own: &Record, with_edits: bool) -> Vec<Restriction> {
         let mut all = record::standing(&self.decisions, own.has_lost());
         all.extend(&self.ended_tokens);
         for (lost, unjudged) in &self.records {
@@ -250,9 +277,9 @@ impl Found {
             _ => None,
         });
         let carried = BTreeSet::from_iter(carried);
-        all.extend(self.edits.ends());
+        all.extend(with_edits.then(|| self.edits.ends()).into_iter().flatten());
         all.retain(|it| !carried.contains(it));
-        all.extend(self.edits.reductions());
+        all.extend(with_edits.then(|| self.edits.reductions()).into_iter().flatten());
         let lacking = all.into_iter().filter_map(|restriction| match restriction {
             _ if restriction == HAS_APPROVER => (!own.has_approver()).then_some(restriction),
             Restriction::EndToken(party, hash) => {
@@ -422,6 +449,6 @@ mod tests {
         found.add(record(&[(2, Party::Builder)]), None);
         found.add(genesis(), Some(commands));
         let ended = Restriction::EndToken(Party::Builder, B256::repeat_byte(2));
-        assert!(found.lacking_in(&genesis()).contains(&ended));
+        assert!(found.lacking_in(&genesis(), true).contains(&ended));
     }
 }

@@ -34,7 +34,7 @@ pub(crate) use extents::hold_epoch;
 pub use history::History;
 use kestrel_raft::Replica;
 use kestrel_retention::Lineage;
-pub(crate) use lost_acts::{Shortfall, carry_over};
+pub(crate) use lost_acts::{Shortfall, Unfinished, carry_over};
 pub use restore::{LAST_BLOCKS, Picker, Source, Summary};
 pub(crate) use rounds::Uploads;
 pub use snapshots::Snapshot;

@@ -83,6 +83,11 @@ impl Chain {
         is_authentic.then_some(update.heartbeat)
     }
 
+    /// Whether there has been a restore since the head was built, and not only a forced recovery.
+    pub fn is_restored(&self) -> bool {
+        self.review.generation != self.head_history.generation
+    }
+
     /// Whether a lost history that paid fees to `account` at that time had replaced the present one.
     pub fn has_revived_fees(&self, (time_ms, account): (u64, Address)) -> bool {
         account != self.fees.0 && time_ms >= self.fees.1

@@ -1,7 +1,7 @@
 //! Gathers the records of the undone blocks, lists their refusals, and says what is missing.
 
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeSet, HashSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -11,8 +11,10 @@ use kestrel_net::{Net, blocking};
 use kestrel_protocol::{
     Amendment, BlockHash, Fork, Role, TxHash,
     ledger::Recovery,
-    log::GetLogReach,
-    undone::{FenceExpiries, Findings, Gap, KeepRefused, ReadStoredRefusals, as_reverted},
+    log::{GetLogReach, LogFork},
+    undone::{
+        FenceExpiries, Findings, Gap, KeepRefused, ReadStoredRefusals, as_reverted, effects_in,
+    },
 };
 use kestrel_raft::Replica;
 use kestrel_refusals::{Block, Evidence, Parts, Restored, split};
@@ -21,7 +23,7 @@ use parking_lot::Mutex;
 use super::{
     chain::Chain,
     stores::{Entries, Stores},
-    survivors::{Survivors, last_mark_ms},
+    survivors::Survivors,
 };
 use crate::rules::{Command, Grant, Ledger, read_kept_refusals};
 
@@ -29,11 +31,15 @@ const FETCHES_AT_ONCE: usize = 8;
 const LOG_CALL_LIMIT: Duration = Duration::from_secs(5);
 /// A reply names no more gaps than this.
 const MOST_GAPS: usize = 16;
+/// Calls' effects leave this much of the list to a later search's refusals, and to the grant.
+const RESERVED: usize = Amendment::MAX_REFUSED / 4;
 
 pub(super) struct Sources {
     pub net: Net,
     pub replica: Replica<Ledger>,
     pub stores: Option<Stores>,
+    /// Whether the chain may be a devnet that reopens under version 5.
+    pub may_be_an_old_devnet: bool,
 }
 
 /// It keeps what it has learnt from one run to the next.
@@ -54,6 +60,11 @@ struct News {
     has_overflowed: bool,
     /// The undone blocks of which every hash is on the list, or among `hashes`.
     whole_blocks: HashSet<BlockHash>,
+    /// The effects of each such block's calls, the oldest block's last, and how many they are.
+    effects: (VecDeque<(BlockHash, Vec<TxHash>)>, usize),
+    has_dropped_effects: bool,
+    /// The blocks come from the oldest on, and each gets room for its whole record.
+    is_oldest_first: bool,
     /// The rules cannot tell a revert from a refusal, and nor can a search. So each hash is listed as both.
     lists_both: bool,
 }
@@ -68,6 +79,30 @@ impl News {
             self.has_overflowed |= !self.hashes.contains(&hash);
         }
     }
+
+    /// Takes a block's record, which is usually older than all before it. Its calls then get what room
+    /// the refusals leave, and there the oldest come first, since a grant starts with those.
+    fn add_record(&mut self, block: Option<BlockHash>, record: Vec<TxHash>, is_whole: bool) {
+        let (mut effects, refused): (Vec<_>, _) =
+            record.into_iter().partition(|it| !self.is_oldest_first && effects_in(it).is_some());
+        self.extend(refused);
+        self.whole_blocks.extend(block.filter(|_| is_whole && !self.has_overflowed));
+        effects.retain(|it| !self.known.contains(it));
+        let (blocks, count) = &mut self.effects;
+        *count += effects.len();
+        blocks.extend(block.filter(|_| !effects.is_empty()).map(|block| (block, effects)));
+        while *count > self.room.saturating_sub(self.hashes.len() + RESERVED)
+            && let Some((newest, effects)) = blocks.pop_front()
+        {
+            *count -= effects.len();
+            self.whole_blocks.remove(&newest);
+            self.has_dropped_effects = true;
+        }
+    }
+
+    fn add_effects(&mut self) {
+        self.hashes.extend(std::mem::take(&mut self.effects).0.into_iter().flat_map(|it| it.1));
+    }
 }
 
 impl<'a> Search<'a> {
@@ -75,7 +110,7 @@ impl<'a> Search<'a> {
         Self { sources, review, evidence: Arc::default(), survivors: Survivors::default() }
     }
 
-    /// It also gives what the review would end with if it ended now, unless only the log could tell.
+    /// It also gives what the review would end with if it ended now, unless it cannot end yet.
     pub async fn run(&mut self) -> anyhow::Result<(Findings, Option<Grant>)> {
         let Sources { net, replica, .. } = self.sources;
         let reported = replica.read(|ledger, _| ledger.log_forced_s());
@@ -95,8 +130,7 @@ impl<'a> Search<'a> {
         gaps.drain(..gaps.len().saturating_sub(MOST_GAPS));
         let whole_blocks = std::mem::take(&mut news.whole_blocks);
         gaps.extend(unread.into_iter().chain(self.list(news).await?));
-        let (grant, granted) = self.grant(&chain, whole_blocks).await.unzip();
-        let granted = granted.flatten();
+        let (grant, granted) = self.grant(&chain, whole_blocks, &mut gaps).await.unzip();
         let listed = replica.read(|ledger, _| ledger.lost_refusal_count()) as u64;
         let lost_fee_account = self.survivors.lost_fee_account(&chain);
         Ok((Findings { listed, gaps, last, lost_fee_account, granted }, grant))
@@ -139,7 +173,7 @@ impl<'a> Search<'a> {
 
     /// It also gives the sources that could not be read. `log_forced_s` is the log's present history, or 0.
     async fn read_sources(&mut self, log_forced_s: u64) -> anyhow::Result<(Chain, Vec<Gap>)> {
-        let Sources { net, replica, stores } = self.sources;
+        let Sources { net, replica, stores, .. } = self.sources;
         replica.barrier().await?;
         let chain = Chain::read(replica, self.review).await;
         self.survivors.fence(net, FenceExpiries { history: self.review, log_forced_s }).await;
@@ -177,24 +211,24 @@ impl<'a> Search<'a> {
                 "the list has changed"
             );
         }
-        Ok(news.has_overflowed.then_some(Gap::Overflow))
+        Ok((news.has_overflowed || news.has_dropped_effects).then_some(Gap::Overflow))
     }
 
-    /// It also gives [`Findings::granted`].
+    /// It also gives [`Findings::granted`]. Whatever makes it give up final blocks here is a gap.
     async fn grant(
         &self,
         chain: &Chain,
         whole_blocks: HashSet<BlockHash>,
-    ) -> Option<(Grant, Option<u64>)> {
+        gaps: &mut Vec<Gap>,
+    ) -> Option<(Grant, u64)> {
         let Sources { net, replica, .. } = self.sources;
-        let own_mark_ms = last_mark_ms(replica.read(|ledger, _| ledger.deadlines()));
-        let had_deadlines =
-            own_mark_ms.max(self.survivors.last_mark_ms()) > chain.head().timestamp_s * 1000;
-        let nothing = Grant { after: self.review, had_deadlines, ..Grant::default() };
-        if !replica.read(|ledger, _| ledger.needs_fence(&nothing)) {
-            return Some((nothing, None));
+        if !replica.read(|ledger, _| ledger.has(Fork::Grants)) {
+            return None;
         }
         let log = net.group(Role::Log).call(&GetLogReach, LOG_CALL_LIMIT).await.ok();
+        let ahead_ms = log.and_then(|it| it.now_ms?.checked_signed_diff(replica.now_ms()));
+        let nothing =
+            Grant { after: self.review, log_ahead_ms: ahead_ms.unwrap_or(0), ..Grant::default() };
         let own_logs = [
             Some(0),
             Some(chain.head_log_forced_s),
@@ -203,7 +237,8 @@ impl<'a> Search<'a> {
         ];
         let (evidence, own) = (self.evidence.clone(), chain.clone());
         let find = move || {
-            let evidence = evidence.lock();
+            let mut evidence = evidence.lock();
+            evidence.set_source_log(log.and_then(|it| it.forced_before_s));
             let granted = |is_own_log: &dyn Fn(u64) -> bool| {
                 let it = evidence.granted(&own, |hash| whole_blocks.contains(hash), is_own_log)?;
                 Some((it.number, it.spared, Vec::from_iter(it.last_blocks.into_iter().cloned())))
@@ -213,17 +248,21 @@ impl<'a> Search<'a> {
             (log.is_some() || found == granted(&|_| true)).then_some(found)
         };
         if let Some((number, spared, last_blocks)) = blocking(find).await? {
-            let (entries, mut postponed, mut are_whole) = (self.entries(), BTreeSet::new(), true);
+            let (entries, mut postponed, mut gap) = (self.entries(), BTreeSet::new(), None);
             for block in &last_blocks {
                 let (hashes, is_whole) = fetch(block, &entries).await;
                 postponed.extend(hashes.postponed);
-                are_whole &= is_whole;
+                gap = gap.or((!is_whole).then_some(Gap::Blocks(block.number..=block.number)));
             }
-            if are_whole && postponed.len() <= self.news().await.room {
-                return Some((Grant { spared: Some(spared), postponed, ..nothing }, Some(number)));
+            match gap.or((postponed.len() > self.news().await.room).then_some(Gap::Overflow)) {
+                None => {
+                    return Some((Grant { spared: Some(spared), postponed, ..nothing }, number));
+                }
+                Some(gap) if !gaps.contains(&gap) => gaps.push(gap),
+                Some(_) => {}
             }
         }
-        Some((nothing, Some(chain.head().number)))
+        Some((nothing, chain.head().number))
     }
 
     fn entries(&self) -> Entries {
@@ -240,15 +279,19 @@ impl<'a> Search<'a> {
     async fn news(&self) -> News {
         let replica = self.sources.replica.clone();
         let room = Amendment::MAX_REFUSED - replica.read(|ledger, _| ledger.lost_refusal_count());
-        let lists_both = !replica.read(|ledger, _| ledger.has(Fork::RevertsAreKept));
+        let lists_both = self.sources.may_be_an_old_devnet
+            && !replica.read(|ledger, _| ledger.has(Fork::Rejoining));
         let known = blocking(move || read_kept_refusals(&replica.view()).collect()).await;
         News { known, room, lists_both, ..News::default() }
     }
 
-    /// The newest blocks' refusals get the room first. It also gives [`Findings::last`].
+    /// After a restore the newest refusals get the room first, since the log lacks them, and wallets may
+    /// send them again. A forced ledger has kept its log, so the fence stops those, and the room goes to
+    /// the longest grant. It also gives [`Findings::last`].
     async fn collect(&self, chain: &Chain) -> (News, Vec<Gap>, (u64, u64)) {
+        let is_restored = chain.is_restored();
         let (evidence, chain) = (self.evidence.clone(), chain.clone());
-        let (blocks, mut gaps, last) = blocking(move || {
+        let (mut blocks, mut gaps, last) = blocking(move || {
             let evidence = evidence.lock();
             let undone = evidence.undone(&chain);
             let (newest, head) = (undone.blocks.first(), chain.head());
@@ -258,7 +301,12 @@ impl<'a> Search<'a> {
         })
         .await;
         let mut news = self.news().await;
+        if !is_restored {
+            blocks.reverse();
+            (news.is_oldest_first, news.room) = (true, news.room.saturating_sub(RESERVED));
+        }
         gaps.extend(self.fetch_all(blocks, &mut news).await);
+        news.add_effects();
         (news, gaps, last)
     }
 
@@ -275,16 +323,15 @@ impl<'a> Search<'a> {
         while !news.has_overflowed
             && let Some(((hashes, is_whole), (hash, block))) = fetched.next().await
         {
-            news.extend(hashes.refused);
+            news.add_record(*hash, hashes.refused, is_whole || block.is_stored);
             for (hash, forced_s) in
                 hash.iter().flat_map(|it| hashes.logs.iter().map(|log| (*it, *log)))
             {
                 self.evidence.lock().add_log_of(block.number, hash, forced_s);
             }
+            hashes.forks.into_iter().for_each(|fork| self.evidence.lock().add_fork(fork));
             if !is_whole && !block.is_stored {
                 gaps.push(Gap::Blocks(block.number..=block.number));
-            } else if !news.has_overflowed {
-                news.whole_blocks.extend(hash);
             }
         }
         gaps
@@ -302,19 +349,22 @@ struct Hashes {
     postponed: Vec<TxHash>,
     /// The histories of the log that the fetched objects name.
     logs: Vec<u64>,
+    forks: Vec<LogFork>,
 }
 
 /// Those that can be read, and whether that is all of them.
 async fn fetch(block: &Block, entries: &Entries) -> (Hashes, bool) {
     let refused = block.refused.iter().chain(block.expired.iter().rev()).copied().collect();
     let postponed = block.postponed.iter().copied().collect();
-    let (mut hashes, mut is_whole) = (Hashes { refused, postponed, logs: Vec::new() }, true);
+    let (logs, forks) = Default::default();
+    let (mut hashes, mut is_whole) = (Hashes { refused, postponed, logs, forks }, true);
     for object in &block.objects {
         let fetched = entries.fetch(object).await;
         is_whole &= fetched.is_some();
-        let Parts { log_forced_s, refused, postponed } =
+        let Parts { log_forced_s, fork, refused, postponed } =
             split(fetched.as_deref().unwrap_or_default());
         hashes.logs.extend(log_forced_s);
+        hashes.forks.extend(fork);
         hashes.refused.extend(refused.iter().rev());
         hashes.postponed.extend(postponed);
     }
@@ -323,6 +373,8 @@ async fn fetch(block: &Block, entries: &Entries) -> (Hashes, bool) {
 
 #[cfg(test)]
 mod tests {
+    use kestrel_protocol::undone::with_effects;
+
     use super::*;
 
     #[test]
@@ -335,6 +387,33 @@ mod tests {
         news.extend(hashes(&[4]));
         assert!(news.has_overflowed);
         assert_eq!(Vec::from_iter(news.hashes), hashes(&[8, 9]));
+    }
+
+    #[test]
+    fn calls_push_out_no_refusal_and_the_oldest_blocks_keep_theirs() {
+        let call = |byte| with_effects(TxHash::repeat_byte(byte), Default::default());
+        let (mut news, block) =
+            (News { room: RESERVED + 5, ..News::default() }, BlockHash::repeat_byte);
+        for it in [3, 2, 1] {
+            news.add_record(Some(block(it)), vec![call(it), TxHash::repeat_byte(it)], true);
+        }
+        news.add_effects();
+        let refusals = [1, 2, 3].map(TxHash::repeat_byte).into_iter();
+        assert_eq!(news.hashes, refusals.chain([1, 2].map(call)).collect());
+        assert_eq!(news.whole_blocks, [1, 2].map(block).into());
+        assert!(news.has_dropped_effects);
+    }
+
+    #[test]
+    fn from_the_oldest_on_a_flood_costs_only_its_own_block_and_later_ones() {
+        let mut news = News { room: 3, is_oldest_first: true, ..News::default() };
+        let call = with_effects(TxHash::ZERO, Default::default());
+        let flood = Vec::from_iter((2..9).map(TxHash::repeat_byte));
+        for (block, record) in (1..).zip([vec![TxHash::repeat_byte(1), call], flood, Vec::new()]) {
+            news.add_record(Some(BlockHash::repeat_byte(block)), record, true);
+        }
+        assert_eq!(news.whole_blocks, [BlockHash::repeat_byte(1)].into());
+        assert!(news.hashes.contains(&call) && news.has_overflowed);
     }
 
     #[test]

@@ -7,7 +7,6 @@ use futures::future::join_all;
 use kestrel_net::{CallError, Net, blocking};
 use kestrel_protocol::{
     Role, TxHash,
-    deadline::Deadlines,
     undone::{
         FenceExpiries, GetLastHeads, GetSignedHeads, LastHead, ReadJournal, ReadStoredRefusals,
     },
@@ -37,14 +36,8 @@ struct Survivor {
     journal_began_ms: Option<u64>,
     is_fenced: bool,
     has_answered: bool,
-    last_mark_ms: u64,
     /// The last other account for fees that it heard of, and when.
     fees: Option<(u64, Address)>,
-}
-
-/// How far these deadlines' mark can ever get. It stops soon after they are turned off.
-pub(super) fn last_mark_ms(deadlines: Option<Deadlines>) -> u64 {
-    deadlines.map_or(0, |it| it.limit.mark_at(u64::MAX))
 }
 
 impl Survivors {
@@ -79,11 +72,6 @@ impl Survivors {
     /// Whether its journal has been read from before that time. It has not if the node was emptied since.
     pub fn has_journal_from(&self, name: &str, time_s: u64) -> bool {
         self.0.get(name).is_some_and(|it| it.has_journal_from(time_s))
-    }
-
-    /// The highest [`last_mark_ms`] of the lost histories.
-    pub fn last_mark_ms(&self) -> u64 {
-        self.0.values().map(|it| it.last_mark_ms).max().unwrap_or(0)
     }
 
     pub fn lost_fee_account(&self, chain: &Chain) -> Option<Address> {
@@ -149,7 +137,6 @@ impl Survivor {
             self.fees = self.fees.max(fees.filter(|it| chain.has_revived_fees(*it)));
             evidence.lock().add_commit(heartbeat.recovery(), Commit::from(&heartbeat));
             heartbeat.log_forced_s.into_iter().for_each(|it| evidence.lock().add_heard_log(it));
-            self.last_mark_ms = self.last_mark_ms.max(last_mark_ms(heartbeat.deadlines));
         }
         // The operator may have put back the folder that it had moved aside.
         if !self.has_journal_from(chain.head().timestamp_s) {

@@ -1,7 +1,7 @@
-//! What the end of a review refuses and spares, on a chain with deadlines.
+//! What the end of a review refuses and spares.
 
 use alloy_primitives::U256;
-use kestrel_ledger::rules::{Action, Command, CommandError, Grant, NewParams};
+use kestrel_ledger::rules::{Command, Grant};
 use kestrel_protocol::{Amendment, Genesis, Position, TxHash, deadline::Spared};
 
 use crate::{restores::begin, world::World};
@@ -59,15 +59,6 @@ fn a_second_recovery_spares_nothing_by_the_first_ones_grant() {
 }
 
 #[test]
-fn a_chain_has_a_fence_only_if_it_or_its_lost_history_had_deadlines() {
-    for had_deadlines in [false, true] {
-        let mut world = chain(None);
-        let lost_ms = recover(&mut world, 1, |_| Grant { had_deadlines, ..Grant::default() });
-        assert_eq!(has_expired(&world, 0, lost_ms), had_deadlines);
-    }
-}
-
-#[test]
 fn nothing_is_spared_unless_all_that_was_postponed_fits_the_list() {
     for (count, is_spared) in [(2, true), (Amendment::MAX_REFUSED + 1, false)] {
         let mut world = chain(Some(WITHIN_MS));
@@ -78,27 +69,23 @@ fn nothing_is_spared_unless_all_that_was_postponed_fits_the_list() {
     }
 }
 
-/// Its rpc nodes take sends during the review, since they see no limit.
 #[test]
-fn a_chain_that_has_lost_its_limit_keeps_what_it_accepted_during_the_review() {
-    let mut world = chain(None);
-    let lost_ms = recover(&mut world, 1, |_| Grant { had_deadlines: true, ..Grant::default() });
-    let now_ms = world.ledger.heartbeat().time_ms;
-    assert!(has_expired(&world, 0, lost_ms + 999) && !has_expired(&world, 1, now_ms - 1));
+fn a_chain_with_no_limit_has_its_fence_at_the_reopening_by_the_logs_clock() {
+    for log_ahead_ms in [0, -8_000, 3_600_000] {
+        let mut world = chain(None);
+        recover(&mut world, 1, |_| Grant { log_ahead_ms, ..Grant::default() });
+        let open_ms = world.ledger.heartbeat().time_ms.strict_add_signed(log_ahead_ms);
+        assert!(has_expired(&world, 0, open_ms - 1) && !has_expired(&world, 1, open_ms));
+    }
 }
 
 #[test]
-fn a_chain_with_no_limit_gets_one_only_after_its_review() {
-    let limit = NewParams { settle_within_ms: Some(WITHIN_MS / 2), ..NewParams::default() };
-    let amend =
-        |world: &mut World| world.write_as("operator", "same", Action::Amend(limit.clone().into()));
-    for old_ms in [None, Some(WITHIN_MS)] {
-        let mut world = chain(old_ms);
+fn the_heartbeat_of_any_chain_says_that_it_is_in_review() {
+    for within_ms in [None, Some(WITHIN_MS)] {
+        let mut world = chain(within_ms);
         begin(&mut world, 1);
-        let refusal = old_ms.is_none().then_some(CommandError::ClosedForReview);
-        assert_eq!(amend(&mut world).err(), refusal);
-        let grant = Grant { after: world.ledger.recovery(), ..Grant::default() };
-        world.execute(Command::ReopenWith(grant.into()));
-        amend(&mut world).unwrap();
+        assert!(world.ledger.heartbeat().is_in_review);
+        recover(&mut world, 2, |_| Grant::default());
+        assert!(!world.ledger.heartbeat().is_in_review);
     }
 }

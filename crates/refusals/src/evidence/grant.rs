@@ -51,15 +51,18 @@ pub struct Granted<'a> {
     pub last_blocks: Vec<&'a Block>,
 }
 
-/// The blocks to which an unbroken run leads from the head, and whether each rests on the present log.
-type Reached = BTreeMap<Id, bool>;
+/// The blocks to which an unbroken run leads from the head, and how far the log that each rests on has
+/// the same records as the present one.
+type Reached = BTreeMap<Id, Position>;
+const ALL: Position = Position(u64::MAX);
 
 impl Evidence {
     /// Each block of the run must be one whose refusals are all on the list, as `is_listed` says.
     /// `is_own_log` says whether the present log descends from one of the log's histories.
     ///
     /// Any other history may have lost records that a backup has brought back, and given their positions
-    /// to others. So a run that ends on one counts only as far as final blocks had covered the present log.
+    /// to others. So a run that ends on one counts only as far as the two are known to agree, or final
+    /// blocks had covered the present log.
     pub fn granted(
         &self,
         chain: &impl Restored,
@@ -70,14 +73,37 @@ impl Evidence {
         let (commit, block) = self.last_proved(chain, &reached)?;
         let mut granted =
             Granted { number: commit.number, spared: commit.spared(), last_blocks: vec![block] };
-        if !reached[&commit.id()] {
-            let own = self.last_on_own_log(chain, &reached)?;
+        let shared_end = reached[&commit.id()];
+        if shared_end >= commit.end {
+            return Some(granted);
+        }
+        if let Some(own) = self.last_on_own_log(chain, &reached).filter(|it| it.end >= shared_end) {
             if own.end < commit.end {
                 (granted.number, granted.spared.end) = (own.number.min(commit.number), own.end);
             }
             granted.last_blocks.push(own);
+        } else {
+            let run = self.ancestry(chain, [commit.id()]).into_iter();
+            let within =
+                run.filter(|id| self.blocks.get(id).is_some_and(|it| it.end <= shared_end));
+            granted.number = within.map(|id| id.0).max().unwrap_or(chain.head().number);
+            granted.spared.end = shared_end;
         }
-        Some(granted)
+        Some(granted).filter(|it| it.spared.end > chain.head().end)
+    }
+
+    /// How far this history of the log has the records of the one that the present log went on from.
+    fn shared_end(&self, forced_s: u64) -> Position {
+        let (mut history, mut end) = (forced_s, ALL);
+        while Some(history) != self.source_log {
+            let mut forks = self.forks.iter().filter(|it| it.forced_s == history);
+            // Two accounts of one fork prove nothing.
+            match (forks.next().filter(|it| it.before_s < history), forks.next()) {
+                (Some(fork), None) => (history, end) = (fork.before_s, end.min(fork.end)),
+                _ => return Position(0),
+            }
+        }
+        end
     }
 
     fn reached(
@@ -88,19 +114,15 @@ impl Evidence {
     ) -> Reached {
         let head = chain.head();
         let are_own = |logs: &BTreeSet<u64>| logs.iter().all(|it| is_own_log(*it));
-        let mut reached = Reached::from([((head.number, head.hash), true)]);
+        let shared = |log: &u64| if is_own_log(*log) { ALL } else { self.shared_end(*log) };
+        let mut reached = Reached::from([((head.number, head.hash), ALL)]);
         for (id, block) in self.blocks.range((head.number + 1, BlockHash::ZERO)..) {
             let parents = self.parents(id).filter_map(|parent| reached.get(&parent).copied());
-            let Some(is_parent_own) = parents.min().filter(|_| is_listed(&id.1)) else { continue };
+            let Some(parents) = parents.min().filter(|_| is_listed(&id.1)) else { continue };
             // A stored block does not say which log it names, but the node that has it heard of that.
-            let is_own = match block.logs.is_empty() {
-                true => {
-                    is_parent_own
-                        && (!block.is_stored || self.has_entry(id) || are_own(&self.heard_logs))
-                }
-                false => are_own(&block.logs),
-            };
-            reached.insert(*id, is_own);
+            let is_in_doubt = block.is_stored && !self.has_entry(id) && !are_own(&self.heard_logs);
+            let inherited = if is_in_doubt { Position(0) } else { parents };
+            reached.insert(*id, block.logs.iter().map(shared).min().unwrap_or(inherited));
         }
         reached
     }
@@ -115,7 +137,7 @@ impl Evidence {
         let histories = self.histories.iter().filter(|(id, it)| !chain.ignores(**id, it.last_ms));
         let proved = histories.flat_map(|(_, it)| &it.commits).map(Commit::id);
         let mut own = self.ancestry(chain, proved);
-        own.retain(|id| reached.get(id) == Some(&true) && self.has_entry(id));
+        own.retain(|id| reached.get(id) == Some(&ALL) && self.has_entry(id));
         own.iter().map(|id| &self.blocks[id]).max_by_key(|block| block.end)
     }
 

@@ -57,7 +57,9 @@ impl Options {
 
     /// Runs an outcome's transaction, which has this block and index, as the next of `rerun`.
     fn trace(&self, rerun: &mut Rerun, it: &Outcome, at: (BlockHash, u32)) -> Result<GethTrace> {
-        let (trace, gas) = rerun.trace((it.hash, it.sender, &it.raw), at, self.tracer()?)?;
+        let success = it.ending.executed().is_none_or(|ran| ran.success);
+        let (trace, gas) =
+            rerun.trace((it.hash, it.sender, &it.raw), success, at, self.tracer()?)?;
         if let Some(ran) = it.ending.executed() {
             Diverges::check_gas(it.hash, gas, ran.gas_used).map_err(PastError::from)?;
         }

@@ -26,8 +26,9 @@ pub fn register(methods: &mut Methods) {
             let (listing, head) = (query.finish(sender, None)?, api.blocks.head_number());
             await_index(&api, head).await?;
             api.work(move |blocks: &Blocks| {
-                let page =
-                    read(blocks, head, |index, view| index.sent(&listing, view.head_number()))?;
+                let page = read(blocks, (&listing, head), |index, view| {
+                    index.sent(&listing, view.head_number())
+                })?;
                 Ok(render::<_, Transaction>("transactions", page))
             })
             .await
@@ -149,7 +150,7 @@ impl Transfers {
         };
         if !is_of_bank {
             let shows = |it: &Paid| shows(it, [it.from, it.to].map(|it| it == listing.wallet));
-            return read(&api.blocks, needed, |index, view| {
+            return read(&api.blocks, (listing, needed), |index, view| {
                 index.transfers(listing, view.head_number(), shows)
             });
         }
@@ -157,7 +158,7 @@ impl Transfers {
             return Err(Error::param("bank", "only on a private chain do banks register wallets"));
         }
         let mut allowed = Ok(());
-        let page = read(&api.blocks, needed, |index, view| {
+        let page = read(&api.blocks, (listing, needed), |index, view| {
             // A wallet that the bank has released takes its past with it.
             let state = &*view.head().block;
             let rights = Rights { state, recovery: api.sync.data.ledger_forced_s() };
@@ -194,7 +195,7 @@ pub(super) async fn await_index(api: &Api, needed: u64) -> Result<()> {
 
 fn read<T>(
     blocks: &Blocks,
-    needed: u64,
+    (listing, needed): (&Listing, u64),
     read: impl FnOnce(&WalletIndex, &View) -> Result<Page<T>, PastError>,
 ) -> Result<Page<T>> {
     let behind = |next| {
@@ -202,12 +203,19 @@ fn read<T>(
             "cannot tell: this node's index of wallets has yet to get block {next} of {needed}"
         ))
     };
-    let index = blocks.past.now().wallets.ok_or_else(|| behind(1))?;
+    let recorded = blocks.past.now();
+    let index = recorded.wallets.ok_or_else(|| behind(1))?;
     let (next, view) = (index.first_lacking()?, blocks.view());
     if next <= needed {
         return Err(behind(next));
     }
     let page = read(&index, &view)?;
+    if recorded.is_stopgap && listing.from_block.is_none() && listing.cursor.is_none() {
+        return Err(Error::Unavailable(format!(
+            "cannot tell: this node has the blocks from {} on, and only the archive had earlier ones",
+            page.oldest_block
+        )));
+    }
     let (number, hash) = page.last_block;
     let is_own = number == 0 || view.finalized(number).is_some_and(|live| live.id().hash == hash);
     is_own.then_some(page).ok_or_else(|| behind(needed))

@@ -146,7 +146,7 @@ fn tracer_options(choice: u32) -> Value {
 
 fn trace(state: &Serial, tx: &Tx, place: (B256, u32), options: &Value) -> Value {
     let tracer = Tracer::new(&from_value(options.clone()).unwrap(), usize::MAX).unwrap();
-    json!(Rerun::new(state).trace((tx.hash, tx.sender, &tx.raw), place, tracer).unwrap().0)
+    json!(Rerun::new(state).trace((tx.hash, tx.sender, &tx.raw), true, place, tracer).unwrap().0)
 }
 
 fn about_state(state: &Serial, addresses: &BTreeSet<Address>) -> Vec<Question> {

@@ -479,6 +479,7 @@ pub fn serve_log(net: &Net, stores: &Arc<Mutex<Stores>>) {
         unless(stores.log_is_down)?;
         let record = before.0.checked_sub(1).and_then(|at| stores.records.get(at as usize));
         Ok(LogChecked {
+            fork: None,
             end: stores.end(),
             generation: 0,
             forced_s: stores.log_is_lost.into(),

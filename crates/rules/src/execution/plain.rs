@@ -11,6 +11,7 @@ use kestrel_protocol::{Position, gateway};
 use super::{Execution, Phase};
 use crate::budgets::Funding;
 use crate::meter::{SMALL, Work, weights};
+use crate::repeats::sum_of_parties;
 use crate::{Executor, Plain, Receipt, Step, Tx};
 
 impl<E: Executor> Execution<E> {
@@ -38,7 +39,9 @@ impl<E: Executor> Execution<E> {
         let work = work + weights::transaction(tx.raw.len());
         self.count_plain(tx, gas_used, work);
         let cumulative_gas_used = self.body.gas_used() + gas_used;
-        self.body.receipts.push(Receipt { success, gas_used, cumulative_gas_used, logs, work });
+        let parties = sum_of_parties(tx.sender, payee.as_slice());
+        let receipt = Receipt { success, gas_used, cumulative_gas_used, logs, work, parties };
+        self.body.receipts.push(receipt);
         self.body.txs.push(Arc::clone(tx));
         self.body.records.push(step.summary());
         true
@@ -66,7 +69,7 @@ impl<E: Executor> Execution<E> {
             || tx.is_too_late
             || self.has_expired(tx)
             || blocked.was_refused(&tx.hash)
-            || blocked.had_reverted(&tx.hash)
+            || blocked.has_run_before(&tx.hash)
             || blocked.has(&tx.sender))
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use alloy_consensus::Transaction;
 use alloy_primitives::Address;
-use kestrel_protocol::{Answer, Leg, Question, Reason, TxLegs};
+use kestrel_protocol::{Answer, Leg, Position, Question, Reason, TxLegs};
 
 use super::order::Place;
 use super::{Answers, Execution, Stop};
@@ -12,7 +12,7 @@ use crate::budgets::Funding;
 use crate::cross_block::Edit;
 use crate::meter::{LARGE, Work, weights};
 use crate::validate::{self, ValidationError};
-use crate::{Executed, Executor, Fork, NotExecuted, Refusal, Tx, legs};
+use crate::{Executed, Executor, Fork, NotExecuted, Refusal, Tx, legs, repeats};
 
 /// A transaction that ran, and stays if Harrowgate holds its legs.
 pub(super) struct Ran {
@@ -135,15 +135,13 @@ impl<E: Executor> Execution<E> {
         if executed.work > limit {
             return Ok(too_heavy());
         }
+        if self.env.has(Fork::RevertsAreKept) && self.env.blocked.forbids(tx, &executed) {
+            executed = self.execute_stand_in(tx, executed.work);
+        }
         let legs = legs::from_logs(&executed.logs);
         executed.work += legs.len() as Work * weights::LEG;
         if executed.parties.iter().any(|party| self.env.blocked.has(party)) {
             Ok(Decision::wasting(Reason::WalletBlocked, &executed))
-        } else if self.env.blocked.had_reverted(&tx.hash)
-            && executed.success
-            && self.env.has(Fork::RevertsAreKept)
-        {
-            Ok(Decision::wasting(Reason::RefusedBefore, &executed))
         } else if let Err(reason) = executed.check(&self.env.params, self.env.base_fee(), &legs) {
             Ok(Decision::wasting(reason, &executed))
         } else if legs.is_empty() {
@@ -151,6 +149,17 @@ impl<E: Executor> Execution<E> {
         } else {
             self.ask(Ran { executed, question: self.question(tx, legs) }, answers)
         }
+    }
+
+    /// `tx` has just run, at the cost of `work`, and what it did is dropped.
+    fn execute_stand_in(&mut self, tx: &Tx, work: Work) -> Executed {
+        let raw = repeats::stand_in(&tx.raw).expect("it has run");
+        // An executor finds what it has planned for `tx` by these.
+        let stand_in = Tx { hash: !tx.hash, position: Position(!tx.position.0), raw, ..tx.clone() };
+        let executed = self.executor.execute(&stand_in, Work::MAX);
+        let mut executed = executed.expect("it needs no more gas or coin than `tx` did");
+        executed.work += work;
+        executed
     }
 
     fn judge_malformed(&self, tx: &Tx) -> Decision {

@@ -4,14 +4,17 @@ use std::sync::Arc;
 
 use alloy_primitives::map::B256Map;
 use anyhow::Context;
+use kestrel_chain::repeats;
 use kestrel_net::blocking;
 use kestrel_node::Node;
 use kestrel_protocol::{
     BlockHash, BlockHeader, Position, TxHash,
-    undone::{BlockLink, FenceExpiries, as_reverted},
+    log::LogFork,
+    undone::{BlockLink, FenceExpiries},
 };
 use kestrel_refusals::{
-    Entry, Expiry, Recorder, Sealed, Stopped, THEN_POSTPONED, Ticket, archived, journal, on_log,
+    Entry, Expiry, Recorder, Sealed, Stopped, THEN_POSTPONED, Ticket, archived, forked, journal,
+    on_log,
 };
 use parking_lot::Mutex;
 
@@ -28,6 +31,7 @@ pub struct Refusals {
     /// The blocks in flight that refuse anything.
     in_flight: B256Map<Ticket>,
     fence: Arc<Mutex<Option<FenceExpiries>>>,
+    log_fork: Arc<Mutex<Option<LogFork>>>,
 }
 
 impl Refusals {
@@ -42,7 +46,8 @@ impl Refusals {
         let opened = blocking(move || Recorder::open(folder, archive)).await;
         let (recorder, work) = opened.context(failed.clone())?;
         let (in_flight, fence) = (B256Map::default(), node.expiry_fence.clone());
-        Ok((Self { recorder, in_flight, fence }, async { work.await.context(failed) }))
+        let log_fork = node.log_fork.clone();
+        Ok((Self { recorder, in_flight, fence, log_fork }, async { work.await.context(failed) }))
     }
 
     pub(super) fn on_sealed(&mut self, live: &LiveBlock, proposed: Proposed) {
@@ -51,7 +56,9 @@ impl Refusals {
         let mut refused = refused_by(live);
         let is_awaited = !refused.is_empty();
         let log = live.block.manifest.amendment().map(|it| it.recoveries.log_forced_s);
-        refused.splice(..0, log.filter(|forced_s| *forced_s > 0).map(on_log));
+        let fork = self.log_fork.lock().filter(|it| Some(it.forced_s) == log).map(forked);
+        refused
+            .splice(..0, log.filter(|forced_s| *forced_s > 0).map(on_log).into_iter().chain(fork));
         // Even with no cut-off, since a limit that is set later can expire these.
         let mut postponed = live.block.queued().map(|tx| tx.hash).peekable();
         refused.extend(postponed.peek().map(|_| THEN_POSTPONED));
@@ -100,7 +107,6 @@ fn refused_by(live: &LiveBlock) -> Vec<TxHash> {
         !may_refuse_copy(refusal.reason) || live.standing(*index) != Standing::Repeat
     });
     let listed = block.manifest.amendment().into_iter().flat_map(|it| it.refused.iter().copied());
-    let reverted = block.txs.iter().zip(&block.receipts).filter(|(_, receipt)| !receipt.success);
-    let reverted = reverted.map(|(tx, _)| as_reverted(tx.hash));
-    refusals.map(|(_, refusal)| refusal.tx.hash).chain(reverted).chain(listed).collect()
+    let ran = block.txs.iter().zip(&block.receipts).filter_map(|(tx, it)| repeats::record(tx, it));
+    refusals.map(|(_, refusal)| refusal.tx.hash).chain(ran).chain(listed).collect()
 }

@@ -6,6 +6,7 @@
 
 mod feed;
 mod offers;
+mod stopgap;
 mod stores;
 
 use std::{
@@ -55,6 +56,7 @@ async fn attempt(node: &Node, parts: &Parts) -> Result<std::convert::Infallible>
     let view = parts.blocks.view();
     let start = view.finalized(view.oldest_number()).expect("memory has its oldest").block.clone();
     drop(view);
+    let was_stopgap = stopgap::remains(node).await?;
     let Some(stores) = Stores::open(node).await? else {
         // An old state shares less and less with the head's, until it is a whole second copy.
         drop(start);
@@ -62,16 +64,28 @@ async fn attempt(node: &Node, parts: &Parts) -> Result<std::convert::Infallible>
     };
     let Stores { state, wallets, .. } = stores.clone();
     let newest = start.header.number;
-    stores.skip_wallets_to(first_within(node.wallet_index_retain, parts, newest)).await?;
+    let first = first_within(node.wallet_index_retain, parts, newest);
+    stores.skip_wallets_to(first).await?;
+    let is_stopgap = stopgap::begin(node, &stores, first, newest).await? || was_stopgap;
     let (state_from, has_old_wallets) = stores.reach(newest).await?;
     parts.blocks.past.0.send_modify(|it| {
-        *it = Recorded { state, wallets, newest, state_from, has_old_wallets, problem: None, ..*it }
+        *it = Recorded {
+            state,
+            wallets,
+            newest,
+            state_from,
+            has_old_wallets,
+            is_stopgap,
+            problem: None,
+            ..*it
+        }
     });
     metrics::gauge!("kestrel_rpc_history_failing", "task" => "past").set(0);
 
     let recorder = Recorder { node, parts, stores, taken: newest.into() };
     let following = recorder.follow(Feed::after(node, parts, start));
-    Ok(tokio::try_join!(recorder.fill(), following, recorder.keep_up())?.1)
+    let watching = stopgap::watch(node, is_stopgap);
+    Ok(tokio::try_join!(recorder.fill(), following, recorder.keep_up(), watching)?.1)
 }
 
 /// The first block that may be within `window` of block `last`.

@@ -29,6 +29,8 @@ pub struct Recorded {
     pub state_from: u64,
     /// Whether the index has every block before the node's start.
     pub has_old_wallets: bool,
+    /// Whether it lacks blocks that it is set to keep, since only a lost archive had them.
+    pub is_stopgap: bool,
     /// Why it has stopped, for the operator.
     pub problem: Option<String>,
 }
@@ -102,13 +104,13 @@ fn run_up_to<T>(
 ) -> Result<T> {
     let (opening, began) = (state_at_opening(parent, block), Instant::now());
     let mut rerun: Rerun = Rerun::new(&opening);
-    for tx in &block.txs[..index as usize] {
+    for (tx, receipt) in block.txs.iter().zip(&block.receipts).take(index as usize) {
         if began.elapsed() > RERUN_TIME {
             let problem = "cannot tell: running the block up to that transaction takes too long; \
                            ask a node that has recorded its past state";
             return Err(Error::Unavailable(problem.into()));
         }
-        rerun.skip(tx.sender, &tx.raw).map_err(PastError::from)?;
+        rerun.skip(tx.sender, &tx.raw, receipt.success).map_err(PastError::from)?;
     }
     read(rerun.view())
 }

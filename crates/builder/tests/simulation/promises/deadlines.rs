@@ -89,7 +89,9 @@ impl Deadlines {
 
     /// A block must refuse all that is late already, and nothing that it has the whole slack for.
     pub fn check_cutoff(&self, cutoff: Option<Cutoff>, end_ms: u64, now_ms: u64, params: &Params) {
-        assert_eq!(cutoff.is_some(), !self.limits.is_empty(), "P13: a block has the wrong opening");
+        let is_fence = self.fence_ms > 0 && self.limits.is_empty();
+        let is_due = cutoff.is_some() != self.limits.is_empty();
+        assert!(is_due || is_fence, "P13: a block has the wrong opening");
         let Some(Cutoff { before_ms, .. }) = cutoff else { return };
         assert!(!self.is_late(before_ms, now_ms), "P13: a block may include what has expired");
         let earliest_ms = (end_ms.max(now_ms) - params.block_interval_ms).max(self.fence_ms);

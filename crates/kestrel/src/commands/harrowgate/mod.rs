@@ -6,6 +6,7 @@ pub mod bank;
 mod blocking;
 mod coins;
 mod confirmer;
+mod consent;
 pub mod credentials;
 mod days;
 pub mod operator;

@@ -182,7 +182,7 @@ enum Command {
         #[arg(long)]
         without_archive: bool,
         #[command(flatten)]
-        consent: super::refusals::Consent,
+        consent: super::consent::Flags,
     },
     /// Start the newest protocol version that every node supports. No node can then go back to a release without it
     Activate {

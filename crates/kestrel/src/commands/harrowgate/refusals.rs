@@ -4,7 +4,6 @@ use std::time::{Duration, Instant};
 
 use anstream::{eprintln, println};
 use kestrel_net::Net;
-use kestrel_node::Node;
 use kestrel_protocol::{
     Fork, Role,
     ledger::{GetHead, GetReview, Recovery},
@@ -15,6 +14,8 @@ use kestrel_protocol::{
 };
 use tokio::time::sleep;
 
+use super::consent::{Consent, Shown, UNSEEN};
+
 const CALL_LIMIT: Duration = Duration::from_secs(30);
 /// Followers start over when they see a restore or a recovery, so a gap may close within this.
 pub const STARTING_WAIT: Duration = Duration::from_secs(10);
@@ -23,36 +24,6 @@ const REPORT_AFTER: Duration = Duration::from_secs(10);
 
 const DANGER: &str = "A transaction that was finally refused could run, although its wallet may \
     have paid by another";
-
-/// What the operator accepts about the refusals of the undone blocks.
-#[derive(Clone, Debug, clap::Args)]
-pub struct Consent {
-    /// Say that the lost history had no final block after this one. The record must reach it. With no
-    /// block, it stands for the last that has a record, whichever that is
-    #[arg(long, value_name = "BLOCK")]
-    confirm_end: Option<Option<u64>>,
-    /// Go on with the gaps that this command has shown under this name, although a transaction that had
-    /// been refused for good or had expired may then run. With no name, it accepts any gap
-    #[arg(long, value_name = "GAPS", num_args = 0.., value_delimiter = ',')]
-    accept_lost_refusals: Option<Vec<GapsName>>,
-}
-
-impl Consent {
-    pub fn accepts_any_gap(&self, history: Recovery) -> bool {
-        // No wallet relies on a drill.
-        self.accept_lost_refusals.as_ref().is_some_and(Vec::is_empty)
-            || history.generation == Node::DRILL_GENERATION
-    }
-
-    fn accepts(&self, history: Recovery, gaps: GapsName) -> bool {
-        self.accepts_any_gap(history)
-            || self.accept_lost_refusals.iter().flatten().any(|it| *it == gaps)
-    }
-
-    fn confirms(&self, last_recorded: u64) -> bool {
-        self.confirm_end.is_some_and(|block| block.is_none_or(|it| it <= last_recorded))
-    }
-}
 
 /// No consent cuts the wait for an rpc node short, since it may be starting, with the only record.
 fn awaits_a_node(gaps: &[Gap], started: Instant) -> bool {
@@ -95,15 +66,18 @@ pub async fn check_expiries(net: &Net, consent: &Consent) -> anyhow::Result<Expi
                      incomplete:\n- {gaps}\nOne could run if it is sent again, although its wallet \
                      may have paid by another"
                 );
-                if consent.accepts(log.after, name) {
+                let shown = Shown { history: log.after, gaps: name, last_block: None };
+                if consent.accepts(shown) {
                     ledger.call(&AcceptExpiryGaps(log), CALL_LIMIT).await?;
                     eprintln!("warning: {problem}.");
-                } else if started.elapsed() >= STARTING_WAIT {
+                } else if consent.would_accept() || started.elapsed() >= STARTING_WAIT {
+                    consent.note(shown);
+                    let unseen = if consent.would_accept() { UNSEEN } else { "" };
                     anyhow::bail!(
                         "{problem}, so Harrowgate stays closed to blocks. Bring back the archive, \
                          start each rpc node whose disk survives on that disk, and run this again. If \
                          that cannot help, tell wallets to replace each expired payment at its nonce, \
-                         and give --accept-lost-refusals {name}"
+                         and give --accept-lost-refusals {name}{unseen}"
                     );
                 }
             }
@@ -120,26 +94,26 @@ pub async fn check_expiries(net: &Net, consent: &Consent) -> anyhow::Result<Expi
 /// Has Harrowgate list what the undone blocks refused. It fails if that list may be incomplete in a way
 /// that the operator has not accepted. It returns the last search's findings.
 pub async fn check(net: &Net, review: Recovery, consent: &Consent) -> anyhow::Result<Findings> {
-    let mut may_go_on;
     let (started, mut findings) = (Instant::now(), Findings::default());
+    let shown =
+        |it: &Findings| Shown { history: review, gaps: it.name(), last_block: Some(it.last.0) };
     let problems = loop {
         findings = match search(net, review, started).await {
             Ok(Some(findings)) => findings,
             Ok(None) => return Ok(findings),
             Err(error) => {
                 findings = Findings::default();
-                may_go_on = consent.accepts(review, findings.name());
                 break vec![format!("Harrowgate's leader cannot search for them ({error})")];
             }
         };
         let Findings { listed, ref gaps, last, granted, .. } = findings;
-        may_go_on = consent.accepts(review, findings.name());
+        let is_expected = consent.accepts(shown(&findings)) || consent.would_accept();
         if gaps.is_empty()
-            || (may_go_on && !awaits_a_node(gaps, started))
+            || (is_expected && !awaits_a_node(gaps, started))
             || started.elapsed() >= STARTING_WAIT
         {
             if listed > 0 {
-                println!("Refusals and reverts of undone blocks that are kept: {listed}.");
+                println!("Refusals and results of undone blocks that are kept: {listed}.");
             }
             if let Some(number) = granted {
                 println!(
@@ -147,27 +121,33 @@ pub async fn check(net: &Net, review: Recovery, consent: &Consent) -> anyhow::Re
                      and a proof of its commit, so every later payment expires, even one that was final."
                 );
             }
-            if gaps.is_empty() && !may_go_on && !consent.confirms(last.0) {
-                anyhow::bail!(unproven_end(last, findings.name()));
-            }
             println!("The last block that has a record is {}.", last.0);
             break gaps.iter().map(Gap::to_string).collect();
         }
         sleep(POLL).await;
     };
-    if problems.is_empty() {
+    let shown = shown(&findings);
+    if consent.accepts(shown) || (problems.is_empty() && consent.confirms(shown)) {
+        if !problems.is_empty() {
+            eprintln!("warning: {}.", may_be_lost(&problems));
+        }
         return Ok(findings);
     }
-    let problems = format!("some refusals may be lost:\n- {}\n{DANGER}", problems.join("\n- "));
-    anyhow::ensure!(
-        may_go_on,
-        "{problems}, so Harrowgate stays closed. Bring back the archive, start each follower whose \
-         disk survives, upgrade any node of release 0.5.0, and run this again. If that cannot help, \
-         have the banks revoke and reduce again, and give --accept-lost-refusals {}",
-        findings.name()
-    );
-    eprintln!("warning: {problems}.");
-    Ok(findings)
+    consent.note(shown);
+    let is_unseen = consent.would_accept() || (problems.is_empty() && consent.would_confirm());
+    let unseen = if is_unseen { UNSEEN } else { "" };
+    anyhow::ensure!(!problems.is_empty(), "{}{unseen}", unproven_end(findings.last, shown.gaps));
+    anyhow::bail!(
+        "{}, so Harrowgate stays closed. Bring back the archive, start each follower whose disk \
+         survives, upgrade any node of release 0.5.0, and run this again. If that cannot help, have the \
+         banks revoke and reduce again, and give --accept-lost-refusals {}{unseen}",
+        may_be_lost(&problems),
+        shown.gaps
+    )
+}
+
+fn may_be_lost(problems: &[String]) -> String {
+    format!("some refusals may be lost:\n- {}\n{DANGER}", problems.join("\n- "))
 }
 
 /// Any nodes that survive may have been cut off, and left out, while the others went on. So no node can

@@ -14,7 +14,10 @@ use kestrel_protocol::{
     undone::Findings,
 };
 
-use super::refusals::{self, Expiries};
+use super::{
+    consent::{self, Consent},
+    refusals::{self, Expiries},
+};
 
 /// A review is timed from the ledger's first command, which may come this long after it is ready.
 const FIRST_TICK: Duration = Duration::from_secs(1);
@@ -27,9 +30,9 @@ const AWAITS_LOG: &str = "no block opens until the log has reported to it. Start
 pub async fn reopen(
     cluster: &Cluster,
     without_archive: bool,
-    consent: refusals::Consent,
+    flags: consent::Flags,
 ) -> anyhow::Result<()> {
-    let net = cluster.operator_net()?;
+    let (net, consent) = (cluster.operator_net()?, Consent::new(flags, cluster));
     let ledger = net.group(Role::Ledger);
     let started = Instant::now();
     let Some((recovery, age_ms)) = ledger.call(&GetReview, CALL_LIMIT).await? else {
@@ -53,7 +56,7 @@ pub async fn reopen(
         eprintln!("warning: Harrowgate may reopen, but {AWAITS_LOG}.");
     }
     let findings = refusals::check(&net, recovery, &consent).await?;
-    let accepted = (!consent.accepts_any_gap(recovery)).then(|| findings.name());
+    let accepted = (!consent::is_needless(recovery)).then(|| findings.name());
     let Findings { lost_fee_account, granted, .. } = findings;
     if without_archive {
         ledger.call(&SkipLostHistory(recovery), CALL_LIMIT).await?;

@@ -90,6 +90,30 @@ async fn a_final_payment_runs_again_from_a_backup_that_was_taken_just_after_a_fo
     assert_eq!(outcome(&net.client, tx.hash).await.status, "finalized");
 }
 
+#[tokio::test]
+async fn a_payment_that_first_became_final_after_a_forced_log_runs_again_from_an_earlier_backup() {
+    let mut net = Devnet::start(&A_LONG_LIMIT).await;
+    pay_in_time(&net).await;
+    kill_builders(&mut net).await;
+    let tx = Wallet::new(0).pay(0, PAYEE, 1);
+    send(&net, &tx).await;
+    net.run(&["backup", "monday"]).await.succeeded();
+    let call = CheckLog { before: log_end(&net).await };
+    let log = net.acting_as("rpc-1").peer("log-3");
+    let has_it = async || log.call(&call, Duration::from_secs(5)).await.ok()?.record;
+    eventually("the survivor catch up", has_it).await;
+    net.kill("log-3").await;
+    force(&mut net, Role::Log, "log-3").await;
+    let has_reported = async || harrowgates_head(&net).await.log_forced_s.filter(|it| *it > 0);
+    eventually("the log report", has_reported).await;
+    start_followers_afresh(&mut net).await;
+    assert_eq!(outcome(&net.client, tx.hash).await.status, "finalized");
+
+    restore(&mut net).await;
+    reopen(&net).await;
+    assert_eq!(outcome(&net.client, tx.hash).await.status, "finalized");
+}
+
 async fn log_end(net: &Devnet) -> Position {
     let log = net.acting_as("rpc-1").group(Role::Log);
     eventually("the log's end", async || log.call(&GetLogEnd, Duration::from_secs(5)).await.ok())

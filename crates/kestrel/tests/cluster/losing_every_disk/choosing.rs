@@ -410,10 +410,11 @@ async fn a_restore_that_replaced_the_chain_is_undone_by_recoveries_that_name_it(
 #[tokio::test]
 async fn old_folders_do_not_drop_what_a_restored_log_accepted_during_the_review() {
     let mut net = start_small(&["--logs", "1"]).await;
-    let allocation = net.client.live_allocation(0, 1, coins(1)).await.unwrap();
     net.run(&["backup", "monday"]).await.succeeded();
     start_a_drill(&mut net).await;
-    net.client.withdraw(DEV_KEYS[0], allocation, "bank-02", coins(1)).await.unwrap();
+    // Only an rpc node that has not heard of the review would accept it.
+    let payment = kestrel_chain::testing::Wallet::new(0).pay(0, PAYEE, 1);
+    crate::forging::append(&net.acting_as("rpc-1"), &[payment]).await;
     until_archived(&net).await;
     end_the_drill(&mut net).await;
     until_archived(&net).await;

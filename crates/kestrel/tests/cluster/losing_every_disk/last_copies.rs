@@ -164,6 +164,19 @@ async fn a_backup_restores_a_working_chain_with_the_archive_and_every_disk_lost(
     let copy = net.node("log-1").data_dir.join("restored-state");
     eventually("the archive take over", async || (!copy.exists()).then_some(())).await;
     assert!(!objects(&net, "/state/").is_empty());
+
+    // The index of wallets cannot derive the old blocks, and must not wait for them.
+    let paid = pay(&net.client, DEV_KEYS[0], PAYEE).await;
+    let ask = async |method, params| net.client.rpc::<serde_json::Value>(method, params).await.ok();
+    let receipt = async || ask("eth_getTransactionReceipt", serde_json::json!([paid])).await;
+    let from = eventually("its receipt", receipt).await["blockNumber"].take();
+    let query = serde_json::json!([{ "address": PAYEE, "fromBlock": from }]);
+    let page =
+        eventually("its transfer", async || ask("kestrel_getTransfers", query.clone()).await);
+    assert_eq!(page.await["transfers"][0]["transactionHash"], serde_json::json!(paid));
+    let (client, all) =
+        (crate::harness::once(&net.client), serde_json::json!([{ "address": PAYEE }]));
+    client.rpc::<serde_json::Value>("kestrel_getTransfers", all).await.unwrap_err();
 }
 
 /// Releases up to 0.4.0 wrote only such backups.

@@ -11,7 +11,9 @@ use kestrel::{
 };
 use kestrel_chain::testing::{Wallet, unsigned, withdraw_input};
 use kestrel_faults::{Control, Fault};
-use kestrel_protocol::{Amendment, Role, gateway::withdrawCall, ledger::GetHead};
+use kestrel_protocol::{
+    Amendment, Role, deadline::accept_before_entry, gateway::withdrawCall, ledger::GetHead,
+};
 use kestrel_refusals::{Entry, Recorder, journal};
 use serde_json::json;
 
@@ -21,7 +23,7 @@ use super::{
 };
 use crate::{
     forging::append,
-    harness::{Devnet, Ran, coins, eventually, once, outcome, pay},
+    harness::{Devnet, Ran, coins, eventually, kestrel_once, once, outcome, pay},
     outlasting::set_fault,
     recovering::until_stored,
     restoring::until_review_has_begun,
@@ -269,9 +271,12 @@ async fn a_refusal_outlasts_every_disk_although_its_commit_was_not_archived() {
     let since = &of_ledger(&chain.net) - &before_the_commit;
     since.iter().for_each(|object| fs::remove_file(object).unwrap());
     restore_and_start(&mut chain.net, &[]).await;
+    let kept = "of undone blocks that are kept: 1.";
+    assert!(chain.reopen(&[]).await.stdout.contains(kept));
     chain.reopens_only_on_the_operators_word().await;
+    // No proof of its block survives, so the fence refuses it before the list does.
     let ended = outcome(&chain.net.client, hash).await;
-    assert_eq!(ended.reason.as_deref(), Some("refused_before"), "it is {}", ended.status);
+    assert_eq!(ended.reason.as_deref(), Some("expired"), "it is {}", ended.status);
 }
 
 #[tokio::test]
@@ -529,6 +534,51 @@ async fn pay_and_copy(chain: &Chain) -> Bytes {
 }
 
 #[tokio::test]
+async fn a_consent_with_no_value_covers_only_what_the_last_run_has_shown() {
+    let mut chain = Chain::start(&[]).await;
+    chain.refuse().await;
+    chain.until_committed().await;
+    for flag in [CONFIRM, ACCEPT] {
+        chain.restore_without(&[]).await;
+        until_review_has_begun(&chain.net.client.cluster).await;
+        let first = kestrel_once(chain.net.home(), &["operator", "reopen", flag]).await;
+        first.failed_naming(&["stays closed"]);
+        chain.reopen(&[flag]).await.succeeded();
+    }
+    chain.assert_stays_refused().await;
+}
+
+#[tokio::test]
+async fn bytes_with_the_usual_accept_before_never_run_although_no_record_of_their_refusal_is_left()
+{
+    let mut chain = Chain::start(&[]).await;
+    let timed = |mut tx: TxEip1559, within_ms: u64| {
+        tx.access_list.0.push(accept_before_entry(kestrel_net::unix_ms() + within_ms));
+        Wallet::new(0).sign(tx).raw
+    };
+    let input = withdraw_input(B256::ZERO, chain.allocation, "bank-02");
+    let call = unsigned(0, chain.net.client.cluster.gateway.into(), 1, input);
+    chain.move_archive("archive", "away");
+    chain.withdrawal = timed(call, 60_000);
+    chain.refuse().await;
+    destroy(&mut chain.net).await;
+    chain.move_archive("away", "archive");
+    restore_backup(&chain.net).await;
+    chain.net.resume(&[]).await;
+    chain.reopen(&[ACCEPT]).await.succeeded();
+    pay_once_ready(&chain.net).await;
+
+    let client = once(&chain.net.client);
+    let is_turned_away = async || {
+        let sent = client.rpc::<B256>("eth_sendRawTransaction", json!([chain.withdrawal])).await;
+        sent.expect_err("it was accepted").to_string().contains("acceptBefore").then_some(())
+    };
+    eventually("a cause that names its acceptBefore", is_turned_away).await;
+    let new = timed(unsigned(0, PAYEE.into(), 1, Vec::new()), 3_600_000);
+    assert_eq!(outcome(&chain.net.client, chain.send(&new).await).await.status, "finalized");
+}
+
+#[tokio::test]
 async fn a_lost_payment_can_be_made_again_although_a_copy_of_it_was_refused() {
     let mut chain = Chain::start(&[]).await;
     let payment = pay_and_copy(&chain).await;
@@ -587,9 +637,12 @@ async fn a_revert_never_becomes_a_success(has_entries: bool) {
     chain.restore_without(&[]).await;
     chain.reopen(&[ACCEPT]).await.succeeded();
     pay_once_ready(&chain.net).await;
-    let ended = outcome(&chain.net.client, chain.send(&flips).await).await;
-    assert_eq!(ended.reason.as_deref(), Some("refused_before"));
+    assert_reverts(&chain, &flips).await;
     assert_reverts(&chain, &stays).await;
+    chain.net.run(&["audit"]).await.succeeded();
+    let hash = alloy_primitives::keccak256(&flips);
+    let trace = async || chain.net.client.rpc("debug_traceTransaction", json!([hash])).await.ok();
+    assert_eq!(eventually::<serde_json::Value>("its trace", trace).await["failed"], true);
 }
 
 #[tokio::test]
@@ -636,17 +689,23 @@ impl Forwarder {
 
     /// The transaction must succeed. It returns whether it made a withdrawal.
     async fn run(&self, raw: &Bytes) -> bool {
+        self.run_to(raw, "0x1").await
+    }
+
+    async fn run_to(&self, raw: &Bytes, status: &str) -> bool {
         let (client, hash) = (&self.chain.net.client, self.chain.send(raw).await);
         assert_eq!(outcome(client, hash).await.status, "finalized");
         let read = async || client.rpc("eth_getTransactionReceipt", json!([hash])).await.ok();
         let receipt: serde_json::Value = eventually("the receipt", read).await;
-        assert_eq!(receipt["status"], "0x1");
-        receipt["logs"] != json!([])
+        let has_paid = receipt["logs"] != json!([]);
+        assert_eq!(receipt["status"], status, "has paid: {has_paid}");
+        has_paid
     }
 
     /// A call pays nobody, and its payer pays again under the reference `second`. After a restore the two
-    /// come in the other order, and the second leaves the contract a coin. It returns whether the first pays.
-    async fn pays_twice(second: u8) -> bool {
+    /// come in the other order, and the second leaves the contract a coin. It returns whether the first pays,
+    /// and its receipt must then have this `status`.
+    async fn pays_twice(second: u8, status: &str) -> bool {
         let mut this = Self::start().await;
         let (first, second) = (this.withdrawal(1, 0, 1), this.withdrawal(2, 2, second));
         assert!(!this.run(&first).await && this.run(&second).await);
@@ -654,20 +713,18 @@ impl Forwarder {
         this.chain.reopen(&[CONFIRM]).await.succeeded();
         this.chain.net.until_ready(RPC).await;
         assert!(this.run(&second).await);
-        this.run(&first).await
+        this.run_to(&first, status).await
     }
 }
 
-/// This is a known issue. Only refusals and reverts of whole transactions are recorded.
 #[tokio::test]
-#[should_panic(expected = "the inner payment was made")]
 async fn a_call_that_had_caught_an_inner_failure_pays_nobody_after_a_restore() {
-    assert!(!Forwarder::pays_twice(2).await, "the inner payment was made");
+    assert!(!Forwarder::pays_twice(2, "0x0").await, "the inner payment was made");
 }
 
 #[tokio::test]
 async fn a_caught_payment_that_was_repeated_under_its_id_is_made_once_after_a_restore() {
-    assert!(!Forwarder::pays_twice(1).await);
+    assert!(!Forwarder::pays_twice(1, "0x1").await);
 }
 
 #[tokio::test]

@@ -89,17 +89,25 @@ async fn the_blocking_of_a_former_account_for_fees_is_not_dropped() {
 async fn what_a_review_decides_holds_from_the_first_new_block() {
     let mut net = Devnet::start(&[]).await;
     let allocation = net.client.live_allocation(0, 1, coins(10)).await.unwrap();
-    run(&net, "backup monday").await.succeeded();
-    restore(&mut net).await;
-
+    // The backup has both open, and they become final after it, so the first new block has them.
+    for name in ["builder-1", "builder-2"] {
+        net.kill(name).await;
+    }
     let payment = send(&net, DEV_KEYS[0]).await;
     let (leg, _) = net.client.withdraw(DEV_KEYS[1], allocation, "bank-02", coins(1)).await.unwrap();
+    run(&net, "backup monday").await.succeeded();
+    net.restart("builder-1");
+    for hash in [payment, leg] {
+        assert_eq!(outcome(&net.client, hash).await.status, "finalized");
+    }
+    restore(&mut net).await;
+
     // A builder that may open a block has done so by then.
     tokio::time::sleep(Duration::from_secs(3)).await;
     let wallet = wallet::address_of(DEV_KEYS[0]).unwrap();
     run(&net, &format!("operator block-wallet {wallet}")).await.succeeded();
     run(&net, &format!("bank --as bank-01 revoke {allocation}")).await.succeeded();
-    run(&net, "operator reopen --confirm-end").await.succeeded();
+    crate::restoring::reopen(&net).await;
     for (hash, reason) in [(payment, "wallet_blocked"), (leg, "allocation_revoked")] {
         assert_eq!(outcome(&net.client, hash).await.reason.as_deref(), Some(reason));
     }

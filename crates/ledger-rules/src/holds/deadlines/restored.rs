@@ -19,8 +19,8 @@ use crate::Ledger;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
     pub after: Recovery,
-    /// Whether a limit of the lost period could expire a record past the head. The ledger may have none now.
-    pub had_deadlines: bool,
+    /// How far the log's clock is ahead of Harrowgate's.
+    pub log_ahead_ms: i64,
     /// The records of an unbroken run of committed blocks from the head, whose refusals are all listed.
     pub spared: Option<Spared>,
     /// What the last of those blocks had left waiting. It lies among the spared records, but was not final.
@@ -38,14 +38,9 @@ pub struct LostDeadlines {
 }
 
 impl Ledger {
-    /// Whether the end of this review refuses all that `grant` does not spare.
-    pub fn needs_fence(&self, grant: &Grant) -> bool {
-        self.deadlines.is_some_and(|it| it.limit.within_ms.is_some()) || grant.had_deadlines
-    }
-
     /// The grant replaces any earlier one, whose positions may be those of another log.
     pub(crate) fn fence(&mut self, grant: &Grant, tables: &mut dyn Tables) {
-        if !self.has(Fork::Grants) || !self.needs_fence(grant) {
+        if !self.has(Fork::Grants) {
             return;
         }
         let fits = self.lost_refusal_count() + grant.postponed.len() <= Amendment::MAX_REFUSED;
@@ -54,16 +49,18 @@ impl Ledger {
             let hashes = grant.postponed.clone();
             self.keep_refused(&KeepRefused { after: grant.after, hashes }, tables);
         }
-        // What came during the review may have been called expired since.
-        let latest_ms = self.spared_in_review().before_ms;
-        let spared = spared.map(|it| Spared { before_ms: it.before_ms.min(latest_ms), ..it });
         // No block is in flight during a review.
-        let mut state =
-            DeadlineState { spared, is_in_force: true, ..self.deadlines.unwrap_or_default() };
-        // With no limit the rpc nodes take sends during the review, and nothing has expired those.
-        let fence_ms = state.limit.within_ms.map_or(latest_ms.min(self.now_ms), |_| self.now_ms);
-        state.limit.least_mark_ms = state.limit.least_mark_ms.max(fence_ms);
-        state.spared_until_ms = Some(self.now_ms.saturating_add(self.params().longest_wait_ms()));
+        let mut state = DeadlineState { is_in_force: true, ..self.deadlines.unwrap_or_default() };
+        // Only a limit keeps Harrowgate's clock near the log's, which stamps the records.
+        let log_ahead_ms = if state.limit.within_ms.is_some() { 0 } else { grant.log_ahead_ms };
+        let [began_ms, now_ms] = [self.spared_in_review().before_ms.min(self.now_ms), self.now_ms]
+            .map(|ms| ms.saturating_add_signed(log_ahead_ms));
+        // What came during the review may have been called expired since.
+        let spared = spared.map(|it| Spared { before_ms: it.before_ms.min(began_ms), ..it });
+        // Even an empty one shows when blocks have passed the fence.
+        state.spared = Some(spared.unwrap_or(Spared { end: Position(0), before_ms: 0 }));
+        state.limit.least_mark_ms = state.limit.least_mark_ms.max(now_ms);
+        state.spared_until_ms = Some(now_ms.saturating_add(self.params().longest_wait_ms()));
         state.missed_from.get_or_insert(0);
         self.store_deadlines(state, tables);
     }

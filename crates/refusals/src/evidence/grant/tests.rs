@@ -1,3 +1,4 @@
+use kestrel_protocol::log::LogFork;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::*;
@@ -72,6 +73,29 @@ fn blocks_that_rest_on_another_log_spare_nothing_in_this_one() {
     prove(&mut found, 0, (0, 8));
     let ends = [&[][..], &[50], &[70]].map(|own_logs| spared_end(&found, own_logs));
     assert_eq!(ends, [Some(4), Some(6), Some(8)]);
+}
+
+#[test]
+fn blocks_on_another_log_spare_the_records_that_it_had_kept_of_this_one() {
+    let on_fork = |number, (forced_s, before_s, end)| {
+        let fork = LogFork { forced_s, before_s, end: Position(end) };
+        Entry {
+            refused: vec![crate::on_log(forced_s), crate::forked(fork)],
+            ..entry(0, number, &[])
+        }
+    };
+    // The second fork keeps all of the first, cuts it shorter, comes from elsewhere, or has two accounts.
+    let seconds = [&[(70, 50, 9)][..], &[(70, 50, 5)], &[(70, 60, 9)], &[(70, 50, 9), (70, 0, 9)]];
+    let ends = seconds.map(|forks| {
+        let mut found = evidence(first_branch([3, 4, 6, 8]));
+        found.add_entry(on_fork(5, (50, 0, 6)));
+        forks.iter().for_each(|fork| found.add_entry(on_fork(7, *fork)));
+        prove(&mut found, 0, (0, 8));
+        assert_eq!(spared_end(&found, &[]), Some(4), "the log has not said where it comes from");
+        found.set_source_log(Some(0));
+        spared_end(&found, &[])
+    });
+    assert_eq!(ends, [6, 5, 4, 4].map(Some));
 }
 
 #[test]

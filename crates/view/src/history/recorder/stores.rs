@@ -17,7 +17,7 @@ use super::feed::Pair;
 
 /// They lie in the history's folder, so that whatever deletes that deletes them.
 const STATE: &str = "history/past-state";
-const WALLETS: &str = "history/wallet-index";
+pub const WALLETS: &str = "history/wallet-index";
 /// A sweep reads every row, so it waits until the window is exceeded by this part of itself.
 const SLACK: u64 = 4;
 
@@ -92,6 +92,10 @@ impl Stores {
         .await
     }
 
+    pub async fn first_lacking_wallets(&self) -> Result<Option<u64>, PastError> {
+        self.run(|this| this.wallets.as_ref().map(|it| it.first_lacking()).transpose()).await
+    }
+
     /// The oldest state that block `base` leads to, and whether the index has got to that block.
     pub async fn reach(&self, base: u64) -> Result<(u64, bool), PastError> {
         self.run(move |Self { state, wallets, .. }| {
@@ -162,7 +166,7 @@ fn open<T>(
     Ok(Some(open(folder).with_context(|| format!("cannot use {}", folder.display()))?.into()))
 }
 
-fn remove(folder: &Path) -> Result<()> {
+pub fn remove(folder: &Path) -> Result<()> {
     match fs::remove_dir_all(folder) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         removed => removed.with_context(|| format!("cannot delete {}", folder.display())),
