@@ -3,6 +3,7 @@
 //! A follower reads one stream. When that falls silent it stays open while other sources are tried
 //! beside it, so trying them too soon costs no time. A stream that falls ever further behind is left.
 
+mod avoided;
 mod followed;
 mod lag;
 mod overdue;
@@ -21,6 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 pub use self::followed::{BadBatch, Followed, LedgerKey, VerifiedBatch, VerifiedUpdate};
 use self::{
+    avoided::{Avoided, Trouble},
     followed::Timed,
     lag::Lag,
     overdue::Overdue,
@@ -36,10 +38,6 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 const REVIEW: Duration = Duration::from_secs(4);
 /// How soon such a source must show that it serves.
 const REVIEW_LIMIT: Duration = Duration::from_secs(1);
-/// How long the source that last failed comes last, or one that last fell behind. After that the
-/// follower returns to it. Lists spread followers evenly, so they do not all end on one replica.
-const AFTER_FAILING: Duration = Duration::from_secs(10);
-const AFTER_LAGGING: Duration = Duration::from_secs(60);
 /// Batches read ahead of the consumer. When they are full the source waits.
 const READ_AHEAD: usize = 8;
 
@@ -54,9 +52,9 @@ pub struct Feed<C: Followed> {
 impl<C: Followed> Feed<C> {
     pub(crate) fn spawn(net: Net, request: C, key: C::Key) -> Self {
         let (sender, batches) = mpsc::channel(READ_AHEAD);
-        let is_verifier =
-            net.topology().node(net.name()).is_some_and(|me| me.role == Role::Verifier);
-        let (patience, lag, avoided) = (Patience::new(is_verifier), Lag::default(), Vec::new());
+        let role = net.topology().node(net.name()).map(|me| me.role);
+        let (patience, lag) = (Patience::new(role == Some(Role::Verifier)), Lag::default());
+        let avoided = Avoided::new(role == Some(Role::Builder));
         let reader =
             Reader { net, request, key, sender, patience, lag, overdue: Overdue::new(), avoided };
         Self {
@@ -101,8 +99,7 @@ struct Reader<C: Followed> {
     patience: Patience,
     lag: Lag,
     overdue: Overdue,
-    /// The sources that come last, each until when. The latest to give trouble is the very last.
-    avoided: Vec<(String, Instant)>,
+    avoided: Avoided,
 }
 
 /// Why a reader stopped reading a stream.
@@ -127,10 +124,10 @@ impl<C: Followed> Reader<C> {
                     self.patience.ran_out();
                     silent = Some((stream, since));
                 }
-                Left::Failed(error) => self.leave(&name, AFTER_FAILING, error),
+                Left::Failed(error) => self.leave(&name, Trouble::Failed, error),
                 Left::Lagging => {
                     self.patience.ran_out();
-                    self.leave(&name, AFTER_LAGGING, "the source has fallen behind");
+                    self.leave(&name, Trouble::Lagged, "the source has fallen behind");
                 }
                 Left::For(source) => better = Some(source),
                 Left::Unlisted => {}
@@ -139,23 +136,20 @@ impl<C: Followed> Reader<C> {
         }
     }
 
-    fn leave(&mut self, source: &str, avoid_for: Duration, why: impl std::fmt::Display) {
+    fn leave(&mut self, source: &str, trouble: Trouble, why: impl std::fmt::Display) {
         tracing::info!(feed = C::PATH, source, error = %why, "changing source");
         metrics::counter!("kestrel_feed_changes_total", "feed" => C::PATH).increment(1);
-        let now = Instant::now();
-        self.avoided.retain(|(name, until)| name != source && *until > now);
-        self.avoided.push((source.to_owned(), now + avoid_for));
+        self.avoided.add(source, trouble);
     }
 
     fn sources(&self) -> Vec<Source> {
         let mut sources =
             Source::list(Sources::new(&self.net.topology(), self.net.name(), C::SOURCE));
         sources.retain(|source| !source.is_relay || !self.net.shuns(&source.name));
-        sources.sort_by_cached_key(|Source { name, .. }| {
-            let is_avoided =
-                |(other, until): &(String, _)| other == name && *until > Instant::now();
-            (self.net.shuns(name), self.avoided.iter().position(is_avoided))
-        });
+        sources.sort_by_cached_key(|it| (self.net.shuns(&it.name), self.avoided.place(&it.name)));
+        for source in sources.iter_mut().filter(|it| !it.is_relay) {
+            source.is_spurned = self.avoided.spurns(&source.name);
+        }
         sources
     }
 
@@ -183,7 +177,8 @@ impl<C: Followed> Reader<C> {
                 self.lag.note(since.elapsed(), time_ms, self.patience.lag(stream.source.is_relay));
             }
             _ => {
-                before.inspect(|(name, _)| self.leave(name, AFTER_FAILING, "the source is silent"));
+                before
+                    .inspect(|(name, _)| self.leave(name, Trouble::Failed, "the source is silent"));
                 self.lag.start_on_new_source();
             }
         }
@@ -268,6 +263,7 @@ impl<C: Followed> Reader<C> {
                 it.is_relay || (is_near(it) && !is_near(source)) || self.patience.is_calm()
             });
         }
+        sources.retain(|it| !it.is_spurned);
         Some(sources)
     }
 }

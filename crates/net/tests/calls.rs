@@ -52,6 +52,7 @@ impl Rig {
             ("log-2", Role::Log),
             ("rpc", Role::Rpc),
             ("prover", Role::Prover),
+            ("builder", Role::Builder),
         ];
         let cluster = TestCluster::new(dir.path(), &empty_genesis().0, &nodes);
         let rpc = cluster.client("rpc", Role::Rpc);
@@ -363,6 +364,49 @@ async fn a_feed_leaves_a_source_that_never_falls_silent_but_cannot_keep_up() {
     let mut feed = rig.rpc.feed(FollowLog { from: Position(0) });
     let catches_up = async { while feed.next().await.records.len() <= 2 {} };
     timeout(LONG, catches_up).await.unwrap();
+}
+
+/// The source of each stream that a follower reads in half a minute. The first leads, the second is
+/// near and sends a tenth of the log, and the third is far, and sends all of it unless `is_far_slow`.
+async fn sources_beside_a_slow_replica(name: &str, role: Role, is_far_slow: bool) -> Vec<u64> {
+    let (rig, began) = (Rig::start().await, Instant::now());
+    for ((node, _), index) in rig.logs.iter().zip(0..) {
+        node.net.handle_stream(move |caller: Caller, FollowLog { from }| async move {
+            match index {
+                0 if !caller.last_resort => return Err(CallError::Unavailable("it leads".into())),
+                2 => sleep(Duration::from_millis(300)).await,
+                _ => {}
+            }
+            let most = if index == 1 || (index == 2 && is_far_slow) { 2 } else { u64::MAX };
+            Ok(stream::unfold(from, move |first| async move {
+                sleep(Duration::from_millis(20)).await;
+                let now_ms = began.elapsed().as_millis() as u64;
+                let next = Position(now_ms.min(first.0.saturating_add(most)));
+                let cut = |timestamp_ms| Record { timestamp_ms, entry: Entry::Cut };
+                let records = (first.0..next.0).map(cut).collect();
+                // The feed does not look at `end`, so that can name the source.
+                Some((Ok(LogBatch { first, records, end: Position(index), generation: 0 }), next))
+            }))
+        });
+    }
+    let mut feed = rig.cluster.client(name, role).feed(FollowLog { from: Position(0) });
+    let mut sources = Vec::new();
+    while began.elapsed() < Duration::from_secs(30) {
+        let source = feed.next().await.end.0;
+        sources.extend(feed.has_resumed().then_some(source));
+    }
+    sources
+}
+
+#[tokio::test]
+async fn a_feed_goes_far_rather_than_back_to_a_near_replica_that_cannot_keep_up() {
+    assert_eq!(sources_beside_a_slow_replica("rpc", Role::Rpc, false).await, [1, 2]);
+}
+
+#[tokio::test]
+async fn only_a_builder_goes_to_the_leader_when_no_other_replica_keeps_up() {
+    assert_eq!(sources_beside_a_slow_replica("builder", Role::Builder, true).await, [1, 2, 0]);
+    assert!(!sources_beside_a_slow_replica("rpc", Role::Rpc, true).await.contains(&0));
 }
 
 #[tokio::test]

@@ -38,14 +38,16 @@ pub(super) struct Source {
     pub is_relay: bool,
     /// Whether the follower insists, so that even a leader or a slow replica serves.
     pub is_last_resort: bool,
+    /// Whether it is asked only when the follower insists.
+    pub is_spurned: bool,
 }
 
 impl Source {
     /// In the order of preference, and none as a last resort unless it is the only replica.
     pub fn list(Sources { relays, replicas }: Sources) -> Vec<Self> {
         let is_last_resort = replicas.len() == 1;
-        let relay = |name| Self { name, is_relay: true, is_last_resort: false };
-        let replica = |name| Self { name, is_relay: false, is_last_resort };
+        let relay = |name| Self { name, is_relay: true, is_last_resort: false, is_spurned: false };
+        let replica = |name| Self { name, is_relay: false, is_last_resort, is_spurned: false };
         relays.into_iter().map(relay).chain(replicas.into_iter().map(replica)).collect()
     }
 
@@ -198,7 +200,7 @@ impl<C: Followed> Search<C> {
         }
     }
 
-    /// Rounds take turns: every source as it likes, and then every replica as a last resort.
+    /// Rounds take turns: every source that is not spurned as it likes, and then every replica as a last resort.
     fn launch(&mut self, sources: impl Fn() -> Vec<Source>) {
         if self.settles_on_two() {
             self.launch_at = Instant::now() + ROUND_PAUSE;
@@ -209,6 +211,8 @@ impl<C: Followed> Search<C> {
             if self.is_last_resort_next {
                 self.untried.retain(|source| !source.is_relay);
                 self.untried.iter_mut().for_each(|source| source.is_last_resort = true);
+            } else if self.untried.iter().any(|source| !source.is_spurned) {
+                self.untried.retain(|source| !source.is_spurned);
             }
             self.is_last_resort_next = !self.is_last_resort_next;
         }
