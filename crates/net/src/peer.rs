@@ -195,6 +195,11 @@ impl Peer {
         Self { stripe: Some(stripe), ..self.clone() }
     }
 
+    /// Gives later calls a new connection. Those that are under way keep the old one.
+    pub fn redial(&self) {
+        self.dial.lock().take();
+    }
+
     pub fn name(&self) -> &str {
         &self.name
     }

@@ -13,6 +13,11 @@ pub const CONNECTIONS: usize = 4;
 const SLOW_MARGIN: Duration = Duration::from_millis(20);
 /// A slow connection gets one parcel once it has rested for this long, which shows if it still is.
 const REST: Duration = Duration::from_secs(1);
+/// A parcel has stalled the member if it took longer than a rest, and this many times what another
+/// connection needed meanwhile. Its connection is then replaced, which may give it another path.
+const STALL_FACTOR: u32 = 8;
+/// If the new one stalls too, it rests for this many times as long as the stall.
+const REST_PER_STALL: u32 = 20;
 
 #[derive(Default)]
 pub struct Lanes([Lane; CONNECTIONS]);
@@ -23,6 +28,10 @@ struct Lane {
     bytes: usize,
     /// The last parcel to arrive, and when it did.
     last: Option<(Sent, Instant)>,
+    /// When it was replaced, until a later parcel arrives without a stall.
+    replaced_at: Option<Instant>,
+    /// The rest that it needs besides [`REST`].
+    more_rest: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -43,7 +52,8 @@ impl Lane {
     }
 
     fn has_rested(&self, now: Instant) -> bool {
-        self.bytes == 0 && self.last.is_some_and(|(_, arrived)| now >= arrived + REST)
+        let rest = REST + self.more_rest;
+        self.bytes == 0 && self.last.is_some_and(|(_, arrived)| now >= arrived + rest)
     }
 }
 
@@ -69,11 +79,24 @@ impl Lanes {
         Sent { place, bytes, queued_bytes: self.0[place].bytes, at: now }
     }
 
-    /// Notes when a parcel `arrived`, or that it never will.
-    pub fn ended(&mut self, sent: Sent, arrived: Option<Instant>) {
+    /// Notes when a parcel `arrived`, or that it never will. True if its connection is to be replaced.
+    pub fn ended(&mut self, sent: Sent, arrived: Option<Instant>) -> bool {
+        let stall = arrived.map(|at| at - sent.at).filter(|took| self.is_stall(sent, *took));
         let lane = &mut self.0[sent.place];
         lane.bytes -= sent.bytes;
         lane.last = arrived.map(|arrived| (sent, arrived));
+        if arrived.is_none() || lane.replaced_at > Some(sent.at) {
+            return false;
+        }
+        lane.more_rest = lane.replaced_at.and(stall).unwrap_or_default() * REST_PER_STALL;
+        lane.replaced_at = stall.and(arrived);
+        stall.is_some()
+    }
+
+    fn is_stall(&self, sent: Sent, took: Duration) -> bool {
+        let lanes = self.0.iter().filter(|lane| lane.last.is_some_and(|(it, _)| it.at > sent.at));
+        let quickest = lanes.filter_map(|lane| lane.expects(sent.queued_bytes)).min();
+        took > REST && quickest.is_some_and(|quickest| took > quickest * STALL_FACTOR)
     }
 }
 
@@ -107,6 +130,38 @@ mod tests {
             }
         }
         taken
+    }
+
+    /// For how many of 600 s a parcel is overdue, and how often a connection is replaced. Ten parcels
+    /// a second take what `took_ms` says, given their connection and the replacements so far.
+    fn stalls(took_ms: impl Fn(usize, usize) -> u64) -> (u64, usize) {
+        let (mut lanes, start) = (Lanes::default(), Instant::now());
+        let (mut parcels, mut stalled_ms, mut replaced) = (Vec::<(Sent, u64)>::new(), 0, 0);
+        for ms in (0..600_000).step_by(10) {
+            let now = start + Duration::from_millis(ms);
+            for (sent, _) in parcels.extract_if(.., |(_, due_ms)| *due_ms <= ms) {
+                replaced += usize::from(lanes.ended(sent, Some(now)));
+            }
+            if ms % 100 == 0 {
+                let sent = lanes.send(MB, now);
+                parcels.push((sent, ms + took_ms(sent.place, replaced)));
+            }
+            stalled_ms += 10 * u64::from(parcels.iter().any(|(sent, _)| now > sent.at + REST));
+        }
+        (stalled_ms / 1000, replaced)
+    }
+
+    #[test]
+    fn a_connection_that_stalls_the_member_is_replaced_and_seldom_tried_if_that_does_not_help() {
+        let narrow_if = |is_narrow| if is_narrow { 10_000 } else { 20 };
+        assert_eq!(stalls(|place, replaced| narrow_if(place == 0 && replaced == 0)), (8, 1));
+        let (stalled_s, _) = stalls(|place, _| narrow_if(place == 0));
+        assert!(stalled_s <= 40, "{stalled_s}");
+        assert_eq!(
+            stalls(|_, _| 3_000).1,
+            0,
+            "a link that is slow as a whole keeps its connections"
+        );
     }
 
     #[test]

@@ -108,8 +108,8 @@ impl Carrier {
             let (peer, parcel) = (&self.connections[sent.place], Parcel(ticket, request));
             let mut on_its_way = Some(sent);
             let mut end = |arrived| {
-                if let Some(sent) = on_its_way.take() {
-                    self.lanes.lock().ended(sent, arrived);
+                if on_its_way.take().is_some_and(|sent| self.lanes.lock().ended(sent, arrived)) {
+                    peer.redial();
                 }
             };
             let arrived = || end(Some(Instant::now()));
