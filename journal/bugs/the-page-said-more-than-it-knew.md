@@ -13,3 +13,5 @@
 **Cost.** One rpc node answers all of a front's `kestrel_getPipeline` calls.
 
 **Tests.** `tests/page/statements.test.ts` and `every_connection_gets_the_pages_figures_from_the_same_rpc_node`.
+
+**Later,** another such model saw "Time left to settle" stand at a healthy 11.5 s while Harrowgate was away. It now says "Unknown", which `tests/page/problems.test.ts` checks. The same change corrected three labels that ignored expiry or had no unit, and darkened the badges.

@@ -73,3 +73,9 @@ test("blocks that commit too late for any payment, with or without a limit", asy
   await slowProvers();
   await allAreWell();
 });
+
+test("the time left to settle does not stand still while Harrowgate is away", async () => {
+  await net.kestrel("operator", "amend", "--settle-within", "1h");
+  await sees("figures", /Time left to settle/);
+  await net.whilePaused("ledger", () => sees("figures", /Time left to settle\s*Unknown/));
+});

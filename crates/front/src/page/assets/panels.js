@@ -112,11 +112,13 @@ export function figures(pipeline, { timeline, floorMs }) {
       html("dd", { class: "quiet" }, note),
     );
   const { deadlines } = pipeline;
+  const left = deadlines?.leftMs ? seconds(Number(deadlines.leftMs)) : "–";
+  const inFlight = timeline.inFlight.length;
   const nearness = deadlines && [
     figure(
       "Time left to settle",
-      deadlines.leftMs ? seconds(Number(deadlines.leftMs)) : "–",
-      `of ${seconds(Number(deadlines.settleWithinMs))}; missed: ${count(deadlines.misses)}`,
+      pipeline.waitingFor === "harrowgate" ? "Unknown" : left,
+      `of ${seconds(Number(deadlines.settleWithinMs))}; late blocks: ${count(deadlines.misses)}`,
     ),
   ];
   return [
@@ -126,7 +128,7 @@ export function figures(pipeline, { timeline, floorMs }) {
     figure(
       "Open transactions",
       count(pipeline.openTransactions),
-      `${count(timeline.inFlight.length)} blocks in flight`,
+      `${count(inFlight)} ${inFlight === 1 ? "block" : "blocks"} in flight`,
     ),
     figure("Blocks rewound", count(pipeline.blocksDiscarded), "since this node started"),
     ...(nearness ?? []),
@@ -176,7 +178,7 @@ function roleRow(title, group) {
 /** @param {Timeline} timeline */
 export function refusals(timeline) {
   const tallies = Object.entries(timeline.refusals).toSorted(([, a], [, b]) => b.count - a.count);
-  if (tallies.length === 0) return empty("Nothing has been refused.");
+  if (tallies.length === 0) return empty("No final block has refused anything.");
   const most = Math.max(...tallies.map(([, tally]) => tally.count));
   const rows = tallies.map(([reason, tally]) => {
     const bar = html("div", { class: "bar" });
