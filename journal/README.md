@@ -508,6 +508,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A ledger replica overflowed its stack in an unoptimised build](bugs/a-ledger-overflowed-its-stack-in-an-unoptimised-build.md)
 - [A log booted behind Harrowgate](bugs/a-log-booted-behind-harrowgate.md)
 - [Rejoining raised the mark past the disk](bugs/a-mark-past-the-disk.md)
+- [A narrow connection stalled the log again and again](bugs/a-narrow-connection-stalled-the-log-again-and-again.md)
 - [A new leader forgot that the other group had run](bugs/a-new-leader-forgot-the-other-group.md)
 - [A refilled leader could miss a loss from old disks](bugs/a-refilled-leader-missed-a-loss.md)
 - [A restart without its mark halted a group](bugs/a-replica-swept-its-own-mark.md)
@@ -539,6 +540,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [One failed sync cost every later checkpoint](bugs/a-failed-sync-between-deltas.md)
 - [A log that was 500 ms away was called unreachable](bugs/a-far-log-was-called-unreachable.md)
 - [A participant 400 ms away stopped the chain](bugs/a-far-participant-stopped-the-chain.md)
+- [A follower raced back to the replica that it had left](bugs/a-follower-raced-back-to-a-slow-replica.md)
 - [A large batch of sends was in doubt for ever behind a narrow link](bugs/a-large-batch-was-in-doubt-for-ever.md)
 - [A block whose legs took over 3 s to upload never committed](bugs/a-large-block-never-committed.md)
 - [A large command deposed the leader, and a large block was replicated many times](bugs/a-large-command-deposed-the-leader.md)
@@ -916,6 +918,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [An audit could not pass the upgrade if the old log took over 30 s to read](bugs/an-audit-of-a-long-old-log.md)
 - [An audit of a healthy chain said that cash was not conserved](bugs/audit-false-cash-finding.md)
 - [After a return to 0.1.0, every audit reported a fork](bugs/audit-fork-after-going-back.md)
+- [Commands refused times that the manual allows](bugs/commands-refused-times-that-the-manual-allows.md)
 - [One frozen ledger replica cost the commands 30 s a call](bugs/commands-wait-for-frozen-replica.md)
 - [The documents disagreed in twenty places](bugs/documents-that-disagreed.md)
 - [Renewed keys were ignored, and two values misread, in silence](bugs/files-that-were-misread-in-silence.md) (overturned by: [a-transfer-of-5-000-moved-five](bugs/a-transfer-of-5-000-moved-five.md), for the amounts of commands)
@@ -948,6 +951,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [The demo's client called an accepted send a failure](bugs/the-demos-client-gave-up-on-a-slow-send.md)
 - [The load generator misjudged statements, and could not read many](bugs/the-generator-misread-statements.md)
 - [The generator blamed the nodes for its own deadline](bugs/the-generators-last-check-ran-out-of-time.md)
+- [The package's unit could run an old binary, or be restarted unasked](bugs/the-package-could-run-or-restart-the-wrong-thing.md)
 - [The page inferred what it could have asked](bugs/the-page-inferred-what-it-could-ask.md)
 - [The operator's page said false things](bugs/the-page-said-false-things.md)
 - [The page said more than it knew](bugs/the-page-said-more-than-it-knew.md)

@@ -93,4 +93,4 @@ The runs of `status_with` failed `leaving_version_1` 4 times in 34, through [a b
 - On a machine that stalls all the time, a first look is excused all the time.
 - The harness's client repeats a call that has timed out, or that a node has said to repeat, with no stall.
 - The stricter harness serves every cluster test, and only those above ran ten times. The 24 that were written while it was loose ran once.
-- `assert_a_resend_never_runs`, in `expiring`, sends under a limit of 3 s and expects `refused_before`. A stall just then makes that `expired`, which one of ten starved runs of `after_a_forced_log_more_expiries…` showed. The mend is to lengthen the limit before the resend, so that only the record of the refusal can stop it.
+- `assert_a_resend_never_runs`, in `expiring`, sent under a limit of 3 s and expected `refused_before`. A stall just then made that `expired`, which one of ten starved runs of `after_a_forced_log_more_expiries…` showed. It now lengthens the limit before the resend, so that only the record of the refusal can stop it.

@@ -14,7 +14,9 @@ const { page, sees, search, textOf } = await openTab();
 async function signInAs(name: string, key: string) {
   const file = join(net.dir, `${name}.key`);
   writeFileSync(file, key);
-  await page.getByLabel("Token").fill(await net.kestrel("access", "token", "--key-file", file));
+  await page
+    .getByLabel("Token")
+    .fill(await net.kestrel("access", "token", "--lasts=8h", "--key-file", file));
   await page.keyboard.press("Enter");
 }
 

@@ -29,6 +29,7 @@ const DEV_ACCOUNT_COINS: u128 = 10_000;
 const DEV_WALLET_COINS: u128 = 1_000_000;
 const MAX_WALLETS: u64 = 250_000_000;
 const SHORTEST_BLOCK: Millis = Millis(10);
+const LONGEST_FINALITY: Millis = Millis(1_800_000);
 
 /// The choices that go into genesis: the `[chain]` of a description.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -137,6 +138,10 @@ impl ChainSpec {
         ensure!((1..1 << 52).contains(&self.id), "id: must be from 1 to 2^52, as wallets require");
         ensure!(self.block_time >= SHORTEST_BLOCK, "block_time: must be at least {SHORTEST_BLOCK}");
         let floor = Millis(self.block_time.0 + self.proof_latency.1.0);
+        ensure!(
+            floor <= LONGEST_FINALITY,
+            "block_time plus proof_latency: must be at most {LONGEST_FINALITY}, and not {floor}"
+        );
         ensure!(
             self.hold_time.0 >= 2 * floor.0,
             "hold_time: {} is less than twice block_time plus proof_latency ({floor}), so holds \

@@ -4,7 +4,8 @@ use std::{fmt, str::FromStr, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-const LONGEST: Duration = Duration::from_secs(3600);
+/// No time to settle, hold time or token's life may be longer.
+const LONGEST: Duration = Duration::from_hours(24);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
@@ -21,7 +22,7 @@ impl FromStr for Millis {
     fn from_str(text: &str) -> Result<Self, String> {
         match kestrel_net::duration::parse(text)? {
             duration if duration <= LONGEST => Ok(Self(duration.as_millis() as u64)),
-            _ => Err(format!("{text:?} is longer than an hour")),
+            _ => Err(format!("{text:?} is longer than a day")),
         }
     }
 }
@@ -82,7 +83,8 @@ mod tests {
     fn ranges_parse_and_print() {
         assert_eq!("1.5s".parse(), Ok(MillisRange(Millis(1500), Millis(1500))));
         assert_eq!("250ms..20S".parse::<MillisRange>().unwrap().to_string(), "250ms..20s");
-        for bad in ["", "15", "20s..5s", "5s..", "2h"] {
+        assert_eq!("1day".parse(), Ok(Millis(86_400_000)));
+        for bad in ["", "15", "20s..5s", "5s..", "25h"] {
             assert!(bad.parse::<MillisRange>().is_err(), "{bad}");
         }
     }

@@ -108,7 +108,7 @@ pub struct RestoreArgs {
     config: PathBuf,
 }
 
-fn parse_time_ms(text: &str) -> Result<u64, &'static str> {
+pub(super) fn parse_time_ms(text: &str) -> Result<u64, &'static str> {
     let time = text.trim().parse::<DateTime<FixedOffset>>().ok();
     let unix_ms = time.and_then(|it| it.timestamp_millis().try_into().ok());
     unix_ms.ok_or(

@@ -1,6 +1,9 @@
 //! `kestrel certificates`.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::PathBuf,
+    time::{Duration, SystemTime},
+};
 
 use anstream::{eprintln, println};
 use anyhow::{bail, ensure};
@@ -44,7 +47,7 @@ enum Command {
     },
     /// Issue every certificate again, for the same key
     Renew {
-        /// How long they last
+        /// How long they last, such as 90d or 6months. `m` means minutes
         #[arg(long, default_value = "365d", value_parser = kestrel_net::duration::parse)]
         valid_for: Duration,
     },
@@ -75,7 +78,10 @@ pub async fn run(Args { dir, command }: Args) -> anyhow::Result<()> {
         Command::Renew { valid_for } => {
             let is_sane = !valid_for.is_zero() && valid_for <= LONGEST_LIFETIME;
             ensure!(is_sane, "--valid-for: must be more than nothing, and at most 100 years");
-            (Change::Renew(valid_for), None, "Every certificate is renewed. Copy the files out.")
+            let ends = humantime::format_rfc3339_seconds(SystemTime::now() + valid_for);
+            folder.change_certificates(Change::Renew(valid_for))?;
+            println!("Every certificate is renewed until {ends}. Copy the files out.");
+            return Ok(());
         }
         Command::AddAuthority => (
             Change::AddAuthority,

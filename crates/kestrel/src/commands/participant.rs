@@ -104,7 +104,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             println!("{key}");
             eprintln!(
                 "note: copy {} to this participant's other verifiers, restart each in turn, and then \
-                 run `kestrel participant use-key {key}`",
+                 run `kestrel participant use-key {key}`. A first key signs no successor, so to replace \
+                 one, have both officers register this key with `kestrel operator set-confirmer`",
                 ring.path().display()
             );
         }

@@ -123,7 +123,10 @@ async fn certificates_are_warned_of_expire_and_are_renewed_with_no_restart() {
     let is_refused = async || (!is_answered(&cluster.operator_net().unwrap()).await).then_some(());
     eventually("the operator's certificate expires", is_refused).await;
 
-    certificates(&hosts, &["renew", "--valid-for", "2d"]).await.succeeded();
+    let said = certificates(&hosts, &["renew", "--valid-for", "2d"]).await.succeeded();
+    let ends = said.split([' ', '.']).find_map(|word| humantime::parse_rfc3339(word).ok());
+    let left = ends.expect(&said).duration_since(std::time::SystemTime::now()).unwrap();
+    assert_eq!(left.as_secs().div_ceil(3600), 48);
     copy_out_and_wait(&hosts, &cluster).await;
     hosts.status_saying(Some(1), "certificates renew").await;
 

@@ -330,7 +330,7 @@ async fn an_expired_hash_never_runs_after_a_copy_a_restart_or_the_end_of_the_lim
     send(&net, &tx).await;
     until_status(&net, "rpc-1", tx.hash, "expired").await;
     amend(&net, "off").await.succeeded();
-    amend(&net, "1h").await.succeeded();
+    amend(&net, "1day").await.succeeded();
     append(&net.acting_as("rpc-2"), std::slice::from_ref(&tx)).await;
     net.kill("rpc-1").await;
     net.restart("rpc-1");
@@ -542,6 +542,12 @@ async fn expire_unsealed(net: &Devnet, wallet: u64) -> SignedTx {
 
 async fn assert_a_resend_never_runs(net: &Devnet, tx: &SignedTx) {
     pay_in_time(net).await;
+    // With time enough to run, only the record of its refusal can stop it.
+    net.run(&["operator", "amend", "--settle-within", "1h"]).await.succeeded();
+    // A longer limit holds from 5 s after the change.
+    let from_ms = harrowgates_time_ms(net).await + 6_000;
+    let holds = async || (harrowgates_time_ms(net).await > from_ms).then_some(());
+    eventually("the longer limit", holds).await;
     append(&net.acting_as("rpc-2"), std::slice::from_ref(tx)).await;
     assert_eq!(outcome(&net.client, tx.hash).await.reason.as_deref(), Some("refused_before"));
     assert_nothing_was_paid(net).await;

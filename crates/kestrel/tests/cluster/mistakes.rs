@@ -44,6 +44,7 @@ async fn a_mistake_in_a_description_is_named() {
         (format!("{ONE_HOST}address = \"10.0.0.1:80\""), "address"),
         (format!("{ONE_HOST}[chain]\nblock_time = \"soon\""), "block_time"),
         (format!("{ONE_HOST}[chain]\nproof_latency = \"50s\""), "hold_time"),
+        (format!("{ONE_HOST}[chain]\nproof_latency = \"1h\"\nhold_time = \"3h\""), "at most 1800s"),
         (format!("{ONE_HOST}[chain]\nbank_cash = \"-1\""), "bank_cash"),
         (format!("{ONE_HOST}{}", ONE_HOST.replace("one", "One")), "listed twice"),
         (ONE_HOST.replace("\"alder\"", "\"alder\", \"Alder\""), "letter case"),

@@ -17,7 +17,7 @@ use super::{
     session::{Options, Session},
     updates,
 };
-use crate::address;
+use crate::{address, commands::backup::parse_time_ms};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -99,7 +99,7 @@ enum Command {
         /// The one Kestrel address that may draw on it, or `any`
         #[arg(long, value_name = "ADDRESS", value_parser = drawer)]
         drawer: String,
-        /// A time from now, such as 90m, or in UTC, such as 2030-01-31T17:00:00Z [default: never]
+        /// A time from now, such as 90m, or with its zone, such as 2030-01-31T17:00:00Z [default: never]
         #[arg(long, value_name = "WHEN", value_parser = expiry)]
         expires: Option<Expiry>,
         /// Let Kestrel's estimates tell anybody who has its ID that too little is left in it, or
@@ -213,8 +213,8 @@ enum Expiry {
 
 fn expiry(text: &str) -> Result<Expiry, String> {
     kestrel_net::duration::parse(text).map(Expiry::After).or_else(|problem| {
-        (humantime::parse_rfc3339(text).map(Expiry::At))
-            .map_err(|_| format!("{problem}. A UTC time such as 2030-01-31T17:00:00Z will do too"))
+        let at = |unix_ms| Expiry::At(UNIX_EPOCH + Duration::from_millis(unix_ms));
+        parse_time_ms(text).map(at).map_err(|other| format!("{problem}. Or else {other}"))
     })
 }
 
@@ -366,6 +366,7 @@ fn drawer(text: &str) -> anyhow::Result<String> {
 mod tests {
     use clap::Parser;
 
+    use super::{Expiry, expiry};
     use crate::cli::Cli;
 
     #[test]
@@ -380,5 +381,14 @@ mod tests {
             let mistyped = error(&right.replace("518", "581")).unwrap_or_default();
             assert!(mistyped.contains("wrong checksum"), "{command} took a mistyped address");
         }
+    }
+
+    #[test]
+    fn an_expiry_may_have_any_zone_but_needs_one() {
+        let wanted = humantime::parse_rfc3339("2030-01-31T16:00:00Z").unwrap();
+        for text in ["2030-01-31T16:00:00Z", "2030-01-31T17:00:00+01:00"] {
+            assert!(matches!(expiry(text), Ok(Expiry::At(at)) if at == wanted), "{text}");
+        }
+        assert!(expiry("2030-01-31T17:00:00").is_err_and(|it| it.contains("zone")));
     }
 }
