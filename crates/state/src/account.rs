@@ -34,8 +34,8 @@ impl Storage {
         self.0.root()
     }
 
-    pub fn proof(&self, slot: &U256) -> Vec<Bytes> {
-        self.0.proof(Kind::Plain, &slot_key(slot))
+    pub fn proofs(&self, slots: &[U256]) -> Vec<Vec<Bytes>> {
+        self.0.proofs(Kind::Plain, &Vec::from_iter(slots.iter().map(slot_key)))
     }
 
     /// Writes slots by their hashed keys, which must rise strictly.

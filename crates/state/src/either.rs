@@ -268,6 +268,14 @@ impl Storage {
 
     /// The RLP nodes from the storage root toward `slot`, which prove its value or its absence.
     pub fn proof(&self, slot: &U256) -> Vec<Bytes> {
-        on_either!(self, it => it.proof(slot))
+        self.proofs(&[*slot]).remove(0)
+    }
+
+    /// [`Storage::proof`] for many slots, at a fraction of the cost for each if the state is an old one.
+    pub fn proofs(&self, slots: &[U256]) -> Vec<Vec<Bytes>> {
+        match &self.0 {
+            InPlace(it) => it.proofs(slots),
+            Reference(it) => slots.iter().map(|slot| it.proof(slot)).collect(),
+        }
     }
 }

@@ -135,10 +135,20 @@ impl Trie {
     /// The nodes from the root toward `key`, as `eth_getProof` lists them. They prove its value,
     /// or that it has none.
     pub fn proof(&self, kind: Kind, key: &B256) -> Vec<Bytes> {
-        match self.is_empty() {
-            true => Vec::new(),
-            false => hashing::proof(kind, &self.top.sparse(0, &[*key]), key),
+        self.proofs(kind, &[*key]).remove(0)
+    }
+
+    /// The same for each key. An old version is hashed again only once in each shard.
+    pub fn proofs(&self, kind: Kind, keys: &[B256]) -> Vec<Vec<Bytes>> {
+        let mut proofs = vec![Vec::new(); keys.len()];
+        let mut sorted = Vec::from_iter(keys.iter().zip(&mut proofs).filter(|_| !self.is_empty()));
+        sorted.sort_by_key(|(key, _)| order(key));
+        let shard_of = |key| self.shard(key).map(std::ptr::from_ref);
+        for some in sorted.chunk_by_mut(|a, b| shard_of(a.0) == shard_of(b.0)) {
+            let copy = self.top.sparse(0, &Vec::from_iter(some.iter().map(|(key, _)| **key)));
+            some.iter_mut().for_each(|(key, proof)| **proof = hashing::proof(kind, &copy, key));
         }
+        proofs
     }
 
     /// Visits the leaves that have these keys, in order.

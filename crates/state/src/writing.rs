@@ -45,7 +45,7 @@ pub(crate) enum Slots<'a> {
 /// How a line of states that is not the chain's keeps out of its way.
 #[derive(Clone, Copy, Debug)]
 pub enum Side {
-    /// Its changes lie over the chain's copy. It is for a few, since each can cost as much as a proof.
+    /// Its changes lie over the chain's copy. The first in each shard costs as much as a proof.
     Draft,
     /// The same with no hashing, for any number of changes. Its roots are zero, and its proofs mean nothing.
     Unhashed,

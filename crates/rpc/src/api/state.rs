@@ -292,10 +292,9 @@ async fn proof(api: Arc<Api>, params: Params) -> Result<Json> {
     api.work(move |_: &Blocks| {
         let account = block.state.account(&address).unwrap_or_default();
         let storage = block.state.storage_of(&address);
-        let prove = |key: JsonStorageKey| {
-            let slot = key.as_b256().into();
-            EIP1186StorageProof { key, value: storage.get(&slot), proof: storage.proof(&slot) }
-        };
+        let slots = Vec::from_iter(keys.iter().map(|key| key.as_b256().into()));
+        let proved = keys.iter().zip(storage.get_each(&slots)).zip(storage.proofs(&slots));
+        let render = |((&key, value), proof)| EIP1186StorageProof { key, value, proof };
         Ok(EIP1186AccountProofResponse {
             address,
             balance: account.balance,
@@ -303,7 +302,7 @@ async fn proof(api: Arc<Api>, params: Params) -> Result<Json> {
             nonce: account.nonce,
             storage_hash: account.storage_root,
             account_proof: block.state.account_proof(&address),
-            storage_proof: keys.iter().copied().map(prove).collect(),
+            storage_proof: proved.map(render).collect(),
         })
     })
     .await

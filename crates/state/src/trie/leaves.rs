@@ -126,6 +126,11 @@ impl Keys {
     pub const MAX: B256 = B256::repeat_byte(0xff);
     pub const ALL: Self = Self { first: B256::ZERO, last: Self::MAX };
 
+    /// All that share `depth` nibbles with `key`.
+    pub fn around(depth: usize, key: &B256) -> Self {
+        Self { first: under(*key, depth, 0, 0), last: under(*key, depth, 15, 0xff) }
+    }
+
     /// Those of `sorted` that have these keys.
     pub fn among<'a, T>(&self, sorted: &'a [(B256, T)]) -> &'a [(B256, T)] {
         let rest = &sorted[sorted.partition_point(|(key, _)| order(key) < order(&self.first))..];

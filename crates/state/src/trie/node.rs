@@ -257,7 +257,45 @@ impl Node {
                     fork.children[slot].sparse(depth + 1, keys)
                 })
             }
-            Self::Stub => unreachable!("a sparse copy is not copied"),
+            Self::Stub => unreachable!("a copy of a sparse copy needs none of its stubs"),
+        }
+    }
+
+    /// The same for the subtree at a greater depth, which has the keys `within`.
+    pub fn sparse_below(&self, depth: usize, (at, within): (usize, Keys), keys: &[B256]) -> Self {
+        match self {
+            _ if depth == at => self.sparse(depth, keys),
+            Self::Page(page) => Self::new(at, within.of(Leaves(&page.leaves)), None),
+            Self::Fork(fork) => {
+                let child = &fork.children[nibble(&within.first.0, depth)];
+                child.sparse_below(depth + 1, (at, within), keys)
+            }
+            Self::Stub => unreachable!("a shard has no stub"),
+        }
+    }
+
+    /// Lets any of the sorted `keys` be written in this sparse copy, which has the keys `within`. `copy`
+    /// gives what a stub stands for, from its depth and its keys.
+    pub fn fill_in(
+        &mut self,
+        (depth, within): (usize, Keys),
+        keys: &[B256],
+        copy: &impl Fn((usize, Keys), &[B256]) -> Self,
+    ) {
+        match self {
+            Self::Page(_) => {}
+            Self::Stub => *self = copy((depth, within), keys),
+            Self::Fork(fork) => {
+                let by_slot = by_slot(depth, keys);
+                let is_stub = fork.children.each_ref().map(|it| matches!(it, Self::Stub));
+                let spare = (0..16).filter(|slot| is_stub[*slot] && by_slot[*slot].is_empty());
+                let stays_a_branch = spare.count() >= 2;
+                for (slot, within) in within.by_slot(depth) {
+                    if !by_slot[slot].is_empty() || (is_stub[slot] && !stays_a_branch) {
+                        fork.children[slot].fill_in((depth + 1, within), by_slot[slot], copy);
+                    }
+                }
+            }
         }
     }
 
@@ -268,9 +306,7 @@ impl Node {
         hashes: Hashes,
         copy: impl Fn(usize, &[B256]) -> Self,
     ) -> Self {
-        let mut by_slot = [&[][..]; 16];
-        runs(keys, |key| nibble(&key.0, depth))
-            .for_each(|it| by_slot[nibble(&it[0].0, depth)] = it);
+        let by_slot = by_slot(depth, keys);
         let is_spare = |slot: &usize| by_slot[*slot].is_empty() && hashes.has(*slot);
         // A child that is left alone takes its parent's place, where it has another hash.
         let stays_a_branch = (0..16).filter(is_spare).count() >= 2;
@@ -280,6 +316,12 @@ impl Node {
         });
         Self::Fork(Box::new(Fork { children, hashes }))
     }
+}
+
+fn by_slot(depth: usize, keys: &[B256]) -> [&[B256]; 16] {
+    let mut by_slot = [&[][..]; 16];
+    runs(keys, |key| nibble(&key.0, depth)).for_each(|it| by_slot[nibble(&it[0].0, depth)] = it);
+    by_slot
 }
 
 impl Fork {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use alloy_primitives::B256;
 use kestrel_crypto::prefetch;
-use parking_lot::{RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
 use super::Kind;
 use super::hashing::{Subtree, references};
@@ -61,8 +61,15 @@ struct Past {
 pub(crate) struct Version {
     shard: Arc<Shard>,
     number: u64,
-    /// A draft is not in the shard. It is these leaves over the version with its number.
-    draft: Option<(Undo, Arc<Version>)>,
+    draft: Option<Box<Draft>>,
+}
+
+/// A version that is not in the shard. It is these leaves over the version with its number.
+struct Draft {
+    leaves: Undo,
+    base: Arc<Version>,
+    /// A sparse copy with every hash, and only the pages of those leaves. The next draft takes it.
+    hashed: Mutex<Option<Node>>,
 }
 
 impl Contents {
@@ -157,7 +164,7 @@ impl Version {
 
     /// What lies between this version and the copy. The first list that has a key counts.
     fn lists<'a>(&'a self, contents: &'a Contents) -> impl Iterator<Item = &'a Undo> {
-        let draft = self.draft.iter().map(|(leaves, _)| leaves);
+        let draft = self.draft.iter().map(|it| &it.leaves);
         draft.chain(contents.since(self.number).iter().map(|it| &it.undo))
     }
 
@@ -199,22 +206,52 @@ impl Version {
     /// The version after `writes`, made without changing the shard.
     pub fn draft(self: &Arc<Self>, writes: &[Leaf]) -> Arc<Self> {
         let (depth, earlier) = (self.shard.depth, self.draft.as_ref());
-        let leaves = writes.iter().copied().chain(earlier.into_iter().flat_map(|it| it.0.leaves()));
-        let base = earlier.map_or(self, |(_, base)| base).clone();
-        let draft = Some((Undo::of(depth, &first_of_each(leaves)), base));
+        let leaves =
+            writes.iter().copied().chain(earlier.into_iter().flat_map(|it| it.leaves.leaves()));
+        let base = earlier.map_or(self, |it| &it.base).clone();
+        let leaves = Undo::of(depth, &first_of_each(leaves));
+        let draft = Some(Box::new(Draft { leaves, base, hashed: None.into() }));
         Arc::new(Self { shard: self.shard.clone(), number: self.number, draft })
+    }
+
+    /// The same with its reference, for at least one write. The first of a line of drafts hashes all that
+    /// the shard has changed since this version. Each later one hashes only the pages that it writes.
+    pub fn hashed_draft(self: &Arc<Self>, kind: Kind, writes: &[Leaf]) -> (Arc<Self>, Reference) {
+        let (depth, keys) = (self.shard.depth, Vec::from_iter(writes.iter().map(|it| *it.key)));
+        let earlier = self.draft.as_ref().and_then(|it| it.hashed.lock().take());
+        let mut copy = earlier.unwrap_or(Node::Stub);
+        let whole = (depth, Keys::around(depth, &keys[0]));
+        copy.fill_in(whole, &keys, &|part, keys| self.sparse_of(Some(part), keys));
+        copy.edit(depth, writes, &mut Edit::default());
+        let reference = references(kind, &[(Subtree::Node(&copy), depth)])[0];
+        let next = self.draft(writes);
+        if let Some(draft) = &next.draft {
+            let written = Vec::from_iter(draft.leaves.leaves().map(|it| *it.key));
+            *draft.hashed.lock() = Some(copy.sparse(depth, &written));
+        }
+        (next, reference)
     }
 
     /// A copy of this version, in which any of the sorted `keys` can be proved.
     pub fn sparse(&self, keys: &[B256]) -> Node {
+        self.sparse_of(None, keys)
+    }
+
+    /// The same for all of it, or for the subtree with this depth and these keys.
+    fn sparse_of(&self, part: Option<(usize, Keys)>, keys: &[B256]) -> Node {
         let (depth, contents) = (self.shard.depth, self.shard.contents.upgradable_read());
         let lists = Vec::from_iter(self.lists(&contents).cloned());
-        let older = first_of_each(lists.iter().flat_map(Undo::leaves));
+        let older = first_of_each(
+            lists.iter().flat_map(|it| part.map_or(it.leaves(), |part| it.among(depth, part.1))),
+        );
+        let part = part.unwrap_or((depth, Keys::ALL));
+        #[cfg(test)]
+        super::tests::COPIED_BACK.with(|count| count.update(|it| it + older.len()));
         let mut keys = Vec::from_iter(older.iter().map(|it| *it.key).chain(keys.iter().copied()));
         keys.sort_by_key(order);
-        let mut copy = contents.top.sparse(depth, &keys);
+        let mut copy = contents.top.sparse_below(depth, part, &keys);
         drop(contents);
-        copy.edit(depth, &older, &mut Edit::default());
+        copy.edit(part.0, &older, &mut Edit::default());
         copy
     }
 

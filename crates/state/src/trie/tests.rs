@@ -1,5 +1,6 @@
 //! Seeded random histories of chosen keys, against alloy-trie. Pages and shards are tiny here.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -9,6 +10,11 @@ use rand::prelude::*;
 use super::*;
 
 type Model = BTreeMap<B256, Vec<u8>>;
+
+thread_local! {
+    /// The leaves that sparse copies have had to take back, and so to hash again.
+    pub static COPIED_BACK: Cell<usize> = const { Cell::new(0) };
+}
 
 /// Which bytes of a key vary. Hashes never share long prefixes, but these keys do, and the deepest leaves
 /// lie inside their parents.
@@ -139,6 +145,65 @@ fn every_version_keeps_its_root_proofs_and_leaves_through_rewinds_drafts_and_spl
             }
         }
         versions.iter().for_each(|version| check_reads(rng, shape, version));
+    }
+}
+
+/// The chain goes on meanwhile, and now and then a second line starts from one of the drafts.
+#[test]
+fn drafts_on_drafts_keep_their_roots_while_the_shards_change_under_them() {
+    for seed in 0..210 {
+        let (rng, shape) = (&mut StdRng::seed_from_u64(seed), SHAPES[seed as usize % SHAPES.len()]);
+        println!("seed {seed}");
+        let mut step = |(trie, model): &(Trie, Model), mode| {
+            let next = written(trie, model, mode, random_writes(rng, shape, model));
+            check_reads(rng, shape, &next);
+            next
+        };
+        let empty = (Trie::default(), Model::new());
+        let mut newest = (0..6).fold(empty, |last, _| step(&last, Mode::default()));
+        let mut draft = newest.clone();
+        for round in 0..24 {
+            if round % 3 == seed % 4 {
+                newest = step(&newest, Mode::default());
+            }
+            if round % 11 == 10 {
+                step(&draft, Mode::Draft);
+            }
+            draft = step(&draft, Mode::Draft);
+        }
+    }
+}
+
+/// A version of 3,000 leaves, and a later one in which all have changed.
+fn old_and_new() -> [(Trie, Model); 2] {
+    let keys = (0..3_000u32).map(|index| alloy_primitives::keccak256(index.to_be_bytes()));
+    let all = |value| Model::from_iter(keys.clone().map(|key| (key, vec![value; 8])));
+    let old = written(&Trie::default(), &Model::new(), Mode::default(), all(1));
+    [old.clone(), written(&old.0, &old.1, Mode::default(), all(2))]
+}
+
+#[test]
+fn a_line_of_drafts_on_an_old_version_takes_each_later_write_back_twice_at_most() {
+    let [(mut trie, mut model), _new] = old_and_new();
+    let (rng, before) = (&mut StdRng::seed_from_u64(1), COPIED_BACK.get());
+    for _ in 0..256 {
+        let writes = Model::from_iter((0..20).map(|_| (key(rng, &[]), vec![3; 8])));
+        (trie, model) = written(&trie, &model, Mode::Draft, writes);
+    }
+    let copied_back = COPIED_BACK.get() - before;
+    assert!(copied_back <= 2 * model.len(), "{copied_back}");
+    assert_eq!(trie.root(), root_and_proof(&model, &B256::ZERO).0);
+}
+
+#[test]
+fn proofs_of_an_old_version_take_each_later_write_back_once() {
+    let [(trie, model), _new] = old_and_new();
+    let keys = Vec::from_iter(model.keys().rev().step_by(3).copied().chain([B256::ZERO; 2]));
+    let before = COPIED_BACK.get();
+    let proofs = trie.proofs(Kind::Plain, &keys);
+    assert!(COPIED_BACK.get() - before <= model.len());
+    for (key, proof) in keys.iter().zip(proofs).rev().step_by(20) {
+        assert_eq!(proof, root_and_proof(&model, key).1);
     }
 }
 

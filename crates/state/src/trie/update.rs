@@ -8,7 +8,7 @@ use alloy_trie::EMPTY_ROOT_HASH;
 use rayon::prelude::*;
 
 use super::hashing::{Subtree, encode_slots, references};
-use super::leaves::{Keys, Leaves, order, push_with, under};
+use super::leaves::{Keys, Leaves, order, push_with};
 use super::shard::Version;
 use super::{Fork, Kind, Part, Trie};
 use crate::encoding::{Reference, nibble, runs};
@@ -118,12 +118,12 @@ impl<C: Keyed, P: Fn(&C, &mut Vec<u8>) + Sync> Update<C, P> {
         let others = all.iter().map(|&(part, changes)| match part {
             Part::Empty => Some(self.build(depth, &[], changes)),
             Part::Fork(fork) => Some(self.fork(depth, fork, changes)),
-            Part::Shard(version) if self.owner().is_none() => {
-                Some(self.draft(depth, version, changes))
-            }
-            Part::Shard(version) if self.must_copy(depth, version, changes) => {
-                Some(self.build(depth, &version.leaves(keys_of(depth, changes[0].key())), changes))
-            }
+            Part::Shard(version) if self.owner().is_none() => Some(self.draft(version, changes)),
+            Part::Shard(version) if self.must_copy(depth, version, changes) => Some(self.build(
+                depth,
+                &version.leaves(Keys::around(depth, changes[0].key())),
+                changes,
+            )),
             Part::Shard(version) => {
                 versions.push(&**version);
                 packed.push(self.packed(changes));
@@ -146,13 +146,13 @@ impl<C: Keyed, P: Fn(&C, &mut Vec<u8>) + Sync> Update<C, P> {
             || version.bytes() + changes.len() * LEAF_BYTES > most_bytes(depth, changes[0].key())
     }
 
-    fn draft(&self, depth: usize, version: &Arc<Version>, changes: &[C]) -> Made {
-        let draft = version.draft(&Vec::from_iter(Leaves(&self.packed(changes))));
-        let reference = match self.mode {
-            Mode::Unhashed => Keys::MAX.into(),
-            _ => references(self.kind, &[(Subtree::Node(&draft.sparse(&[])), depth)])[0],
-        };
-        made((draft, reference))
+    fn draft(&self, version: &Arc<Version>, changes: &[C]) -> Made {
+        let packed = self.packed(changes);
+        let writes = Vec::from_iter(Leaves(&packed));
+        made(match self.mode {
+            Mode::Unhashed => (version.draft(&writes), Keys::MAX.into()),
+            _ => version.hashed_draft(self.kind, &writes),
+        })
     }
 
     fn packed(&self, changes: &[C]) -> Vec<u8> {
@@ -202,9 +202,4 @@ impl<C: Keyed, P: Fn(&C, &mut Vec<u8>) + Sync> Update<C, P> {
         };
         (Part::Fork(Arc::new(fork)), reference)
     }
-}
-
-/// All that share `depth` nibbles with `key`.
-fn keys_of(depth: usize, key: &B256) -> Keys {
-    Keys { first: under(*key, depth, 0, 0), last: under(*key, depth, 15, 0xff) }
 }
