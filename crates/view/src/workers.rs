@@ -1,7 +1,11 @@
 //! The threads for reads that take real work: calls, estimates, log searches and whole blocks.
 //! A flood of them queues here, and so leaves admission and the pushes their share of the machine.
 
-use std::{sync::LazyLock, time::Duration};
+use std::{
+    cell::Cell,
+    sync::{LazyLock, mpsc},
+    time::Duration,
+};
 
 use kestrel_admission::{Budget, Permit, Request, Reserve, Resource, Shape};
 use kestrel_history::Reach;
@@ -13,6 +17,7 @@ use kestrel_rpc_types::{
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::{
     runtime::{Builder, Handle, Runtime},
+    sync::oneshot,
     task::JoinHandle,
 };
 
@@ -37,6 +42,7 @@ impl Workers {
     pub(crate) fn new() -> Self {
         // A thread inherits its priority, so a heavy read must not be the one to start these.
         spread(|| ());
+        LazyLock::force(&STARTER);
         let threads = quarter_of_cores();
         Self(Budget::new(Shape {
             name: "workers",
@@ -55,7 +61,7 @@ impl Workers {
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let running = self.0.take_for(request, 1, starting(work)).await;
-        ended(running.or(Err(Error::Busy("too many reads are waiting at this node")))?).await
+        started(running.or(Err(Error::Busy("too many reads are waiting at this node")))?).await
     }
 
     /// Waits for as long as it takes. It is for subscriptions, whose number is bounded.
@@ -64,7 +70,7 @@ impl Workers {
         request: &Request,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        ended(self.0.take_patiently_for(request, 1, starting(work)).await).await
+        started(self.0.take_patiently_for(request, 1, starting(work)).await).await
     }
 }
 
@@ -72,21 +78,50 @@ impl Workers {
 /// up does not free it early.
 fn starting<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
-) -> impl FnOnce(Permit) -> JoinHandle<Result<T>> + Send + 'static {
+) -> impl FnOnce(Permit) -> Started<T> + Send + 'static {
     let own = Handle::current();
     move |turn| {
-        let threads = if turn.is_light() { own.clone() } else { YIELDING.handle().clone() };
-        start_on(&threads, move || {
+        let (is_light, (tell, started)) = (turn.is_light(), oneshot::channel());
+        let threads = if is_light { own.clone() } else { YIELDING.handle().clone() };
+        let held_work = move || {
             let _held = (turn, own.enter());
             work()
-        })
+        };
+        let start = move || drop(tell.send(start_on(&threads, held_work)));
+        match is_light && IS_YIELDING.get() {
+            true => STARTER.send(Box::new(start)).expect("its thread never ends"),
+            false => start(),
+        }
+        started
     }
 }
 
+type Started<T> = oneshot::Receiver<JoinHandle<Result<T>>>;
+
+async fn started<T>(read: Started<T>) -> Result<T> {
+    ended(read.await.expect("every start is run")).await
+}
+
+thread_local! {
+    static IS_YIELDING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Starts the light reads that follow heavy ones, since that may make a thread, which inherits its maker's
+/// priority for good. Each that waits here holds a turn, so few do.
+static STARTER: LazyLock<mpsc::Sender<Box<dyn FnOnce() + Send>>> = LazyLock::new(|| {
+    let (sender, starts) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
+    let thread = std::thread::Builder::new().name("read-starter".into());
+    thread.spawn(|| starts.into_iter().for_each(|start| start())).expect("threads can be started");
+    sender
+});
+
 /// Threads for the connections that read much. They yield to the machine's other work.
 static YIELDING: LazyLock<Runtime> = LazyLock::new(|| {
-    let mut threads = Builder::new_current_thread();
-    threads.on_thread_start(kestrel_net::threads::yielding());
+    let (mut threads, give_way) = (Builder::new_current_thread(), kestrel_net::threads::yielding());
+    threads.on_thread_start(move || {
+        give_way();
+        IS_YIELDING.set(true);
+    });
     threads.thread_name("heavy-read").build().expect("it needs nothing of the system")
 });
 
@@ -112,11 +147,24 @@ async fn ended<T>(read: JoinHandle<Result<T>>) -> Result<T> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::mpsc;
-
     use futures::{FutureExt, future::join_all};
 
     use super::*;
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_light_read_that_a_heavy_one_starts_has_the_usual_priority() {
+        let niceness = || {
+            let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+            stat.rsplit(") ").next().unwrap().split(' ').nth(16).unwrap().to_owned()
+        };
+        let (workers, request) = (Workers::new(), Request::default());
+        let mut held = Vec::from_iter(std::iter::from_fn(|| workers.0.take_if_free(&request, 1)));
+        let mut read = workers.run(&request, move || Ok(niceness())).boxed();
+        assert!((&mut read).now_or_never().is_none());
+        YIELDING.spawn_blocking(move || held.clear()).await.unwrap();
+        assert_eq!(read.await.unwrap(), niceness());
+    }
 
     /// After a stall, the request threads come back to a task only about once a second.
     #[tokio::test]
