@@ -109,7 +109,7 @@ pub fn pipeline(api: &Api) -> Value {
         },
         "blocks": view.in_flight.iter().map(|live| in_flight(live)).collect::<Vec<_>>(),
         "draftTransactions": U64::from(reading.pending_txs),
-        "openTransactions": U64::from(txs.open.count()),
+        "openTransactions": U64::from(txs.open.count_unfinished(&head.block)),
         "blocksDiscarded": U64::from(blocks_discarded),
         "proofsOrdered": U64::from(proofs_ordered),
         "harrowgateReachable": reading.harrowgate_reachable,

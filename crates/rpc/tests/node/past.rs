@@ -245,6 +245,22 @@ async fn a_store_that_cannot_be_made_stops_no_block_and_is_reported_and_catches_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_final_transaction_does_not_count_as_open_while_its_block_waits_for_the_disk() {
+    let ((world, rpc), injector) = (World::start().await, Injector::default());
+    let (folder, record) = (rpc.node.data_dir.join("history"), tempfile::tempdir().unwrap());
+    let _machine = injector.catch_syncs(&folder, record.path()).unwrap();
+    let _stuck = injector.inject(Fault::StuckSync { only: Syncs::default() });
+    let [paid, next, queued] = [0, 1, 5].map(|nonce| alice().pay(nonce, PAYEE, 1));
+    [&paid, &queued].into_iter().for_each(|tx| _ = world.stores().append(tx.clone()));
+    let block = world.stores().propose();
+    world.stores().append(next.clone());
+    world.stores().commit(&block);
+    rpc.wait_for_status(&paid, "finalized").await;
+    rpc.wait_for_status(&next, "accepted").await;
+    assert_eq!(rpc.call("kestrel_getPipeline", json!([])).await["openTransactions"], hex(2));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_recorder_that_is_stuck_is_reported_and_no_state_is_said_to_be_gone() {
     let (world, injector) = (World::new(testing::params()).await, Injector::default());
     let rpc = keeping(&world, None).await;

@@ -177,6 +177,11 @@ impl OpenTxs {
         self.count.load(Relaxed) as usize
     }
 
+    /// Those that have no final outcome at this head. The others stay until the history has them.
+    pub fn count_unfinished(&self, head: &Block) -> usize {
+        self.entries.count_from(head.manifest.end()) + head.queued().count()
+    }
+
     pub fn extra_weight(&self) -> u64 {
         self.extra_weight.load(Relaxed)
     }

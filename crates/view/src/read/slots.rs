@@ -10,7 +10,12 @@ use parking_lot::RwLock;
 /// The positions that share a lock. With this many, the locks and their map stay in the cache.
 const CHUNK: u64 = 8_192;
 
-type Chunk<T> = RwLock<Vec<Option<T>>>;
+type Chunk<T> = RwLock<Values<T>>;
+
+struct Values<T> {
+    slots: Vec<Option<T>>,
+    filled: usize,
+}
 
 /// Whoever holds a chunk's lock never waits for the map's.
 pub struct Slots<T>(RwLock<BTreeMap<u64, Arc<Chunk<T>>>>);
@@ -25,7 +30,7 @@ impl<T> Slots<T> {
     }
 
     pub fn read<R>(&self, at: Position, read: impl FnOnce(&T) -> R) -> Option<R> {
-        self.chunk(at)?.read()[(at.0 % CHUNK) as usize].as_ref().map(read)
+        self.chunk(at)?.read().slots[(at.0 % CHUNK) as usize].as_ref().map(read)
     }
 
     /// [`Self::read`] for each position, with its index. All values are fetched first, and then whatever
@@ -39,12 +44,12 @@ impl<T> Slots<T> {
         let chunks = self.0.read();
         let place = |at: Position| Some((chunks.get(&(at.0 / CHUNK))?, (at.0 % CHUNK) as usize));
         let places = Vec::from_iter(positions.iter().map(|at| at.and_then(place)));
-        places.iter().flatten().for_each(|(chunk, at)| prefetch(&chunk.read()[*at]));
+        places.iter().flatten().for_each(|(chunk, at)| prefetch(&chunk.read().slots[*at]));
         for (chunk, at) in places.iter().flatten() {
-            chunk.read()[*at].iter().for_each(&prefetch_more);
+            chunk.read().slots[*at].iter().for_each(&prefetch_more);
         }
         let read = |index: usize| {
-            places[index].and_then(|(chunk, at)| read(index, chunk.read()[at].as_ref()?))
+            places[index].and_then(|(chunk, at)| read(index, chunk.read().slots[at].as_ref()?))
         };
         (0..places.len()).map(read).collect()
     }
@@ -52,7 +57,9 @@ impl<T> Slots<T> {
     /// Reads every value, holding one chunk's lock at a time.
     pub fn read_all<R>(&self, read: impl Fn(&T) -> R) -> impl Iterator<Item = R> {
         let chunks = Vec::from_iter(self.0.read().values().cloned());
-        chunks.into_iter().flat_map(move |it| Vec::from_iter(it.read().iter().flatten().map(&read)))
+        chunks
+            .into_iter()
+            .flat_map(move |it| Vec::from_iter(it.read().slots.iter().flatten().map(&read)))
     }
 
     /// The same for the values in `range`, in order.
@@ -68,14 +75,24 @@ impl<T> Slots<T> {
         );
         chunks.into_iter().flat_map(move |(number, chunk)| {
             let index = |at: u64| at.saturating_sub(number * CHUNK).min(CHUNK) as usize;
-            Vec::from_iter(chunk.read()[index(start)..index(end)].iter().flatten().map(&read))
+            Vec::from_iter(chunk.read().slots[index(start)..index(end)].iter().flatten().map(&read))
         })
+    }
+
+    /// How many values there are from `start` on. It reads those of one chunk at most.
+    pub fn count_from(&self, start: Position) -> usize {
+        let count = |(number, chunk): (&u64, &Arc<Chunk<T>>)| {
+            let (values, before) = (chunk.read(), start.0.saturating_sub(number * CHUNK) as usize);
+            values.filled - values.slots[..before].iter().flatten().count()
+        };
+        self.0.read().range(start.0 / CHUNK..).map(count).sum()
     }
 
     /// Positions come in order.
     pub fn insert_all(&self, values: impl Iterator<Item = (Position, T)>) {
         let chunk = |at: Position| {
-            let empty = || Arc::new(RwLock::new((0..CHUNK).map(|_| None).collect()));
+            let slots = || (0..CHUNK).map(|_| None).collect();
+            let empty = || Arc::new(RwLock::new(Values { slots: slots(), filled: 0 }));
             self.chunk(at)
                 .or_else(|| Some(self.0.write().entry(at.0 / CHUNK).or_insert_with(empty).clone()))
         };
@@ -103,13 +120,17 @@ impl<T> Slots<T> {
             Vec::from_iter(chunks.range(..end.0.div_ceil(CHUNK)).map(|(at, it)| (*at, it.clone())));
         drop(chunks);
         before.into_iter().map(move |(number, chunk)| {
-            let mut slots = chunk.write();
+            let mut values = chunk.write();
             let positions = (number * CHUNK..end.0).map(Position);
-            let taken =
-                slots.iter_mut().zip(positions).filter_map(|(it, at)| it.take_if(|_| !stays(at)));
-            let taken = taken.collect();
-            let is_spent = (number + 1) * CHUNK <= end.0 && slots.iter().all(Option::is_none);
-            drop(slots);
+            let taken = values
+                .slots
+                .iter_mut()
+                .zip(positions)
+                .filter_map(|(it, at)| it.take_if(|_| !stays(at)));
+            let taken = Vec::from_iter(taken);
+            values.filled -= taken.len();
+            let is_spent = (number + 1) * CHUNK <= end.0 && values.filled == 0;
+            drop(values);
             if is_spent {
                 self.0.write().remove(&number);
             }
@@ -127,10 +148,15 @@ fn in_runs<T, Item>(
     let mut items = items.peekable();
     while let Some((first, _)) = items.peek() {
         let (number, chunk) = (first.0 / CHUNK, chunk(*first));
-        let mut slots = chunk.as_ref().map(|chunk| chunk.write());
+        let mut values = chunk.as_ref().map(|chunk| chunk.write());
         while let Some((at, item)) = items.next_if(|(at, _)| at.0 / CHUNK == number) {
-            match &mut slots {
-                Some(slots) => visit(&mut slots[(at.0 % CHUNK) as usize], item),
+            match values.as_deref_mut() {
+                Some(Values { slots, filled }) => {
+                    let slot = &mut slots[(at.0 % CHUNK) as usize];
+                    *filled -= usize::from(slot.is_some());
+                    visit(slot, item);
+                    *filled += usize::from(slot.is_some());
+                }
                 None => visit(&mut None, item),
             }
         }
@@ -161,6 +187,8 @@ mod tests {
         let mut seen = Vec::new();
         let items = [end, Position(3), stays].map(|at| (at, ()));
         slots.edit_all(items.into_iter(), |slot, ()| seen.push(slot.take()));
+        let counts = [0, end.0 + 5].map(|start| slots.count_from(Position(start)) as u64);
+        assert_eq!(counts, [CHUNK - 2, CHUNK - 6]);
         assert_eq!(seen, [Some(end.0), None, Some(stays.0)]);
         assert_eq!(
             slots.read_all(|it| *it).collect::<Vec<_>>(),
