@@ -4,7 +4,7 @@ use std::{
     collections::HashSet,
     fs::{self, File},
     io,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::{
         Arc, OnceLock,
@@ -32,6 +32,7 @@ use crate::{
 pub(crate) const OBJECTS_AT_ONCE: usize = 4;
 /// The extension of an empty file which says that every object has been written and synced.
 const WHOLE: &str = "whole";
+const STAT_BLOCK_BYTES: u64 = 512;
 
 pub struct RunFile {
     pub run: Run,
@@ -308,8 +309,16 @@ impl RunFile {
         }
     }
 
+    /// It begins only if the rest fits. A part would free no older run, and leave no room for the replica's
+    /// own writes.
     pub(crate) async fn fetch_all(self: &Arc<Self>) -> io::Result<()> {
         if !self.is_whole() {
+            let this = self.clone();
+            blocking(move || {
+                let stored = this.file.metadata()?.blocks() * STAT_BLOCK_BYTES;
+                check_room(&this.file, this.run.bytes().saturating_sub(stored))
+            })
+            .await?;
             self.fetch_each(self.objects().await?).await?;
             let this = self.clone();
             blocking(move || this.mark_whole()).await?;

@@ -250,6 +250,18 @@ async fn an_archive_that_is_away_is_never_taken_for_one_that_has_lost_a_row() {
     assert!(world.cold.has_met_outage());
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_fetches_nothing_of_a_merged_run_that_its_disk_has_no_room_for() {
+    let mut world = World::with_a_run().await;
+    let (disk, old) = (rustix::fs::statvfs(world.home.path()).unwrap(), world.cold.served()[0].run);
+    let outline = runs::Object { offset: disk.f_blocks * disk.f_frsize, ..old.outline };
+    let merged = world.cold.folder.open(runs::Run { id: !old.id, outline, ..old }).unwrap();
+    let refusal = merged.fetch_all().await.unwrap_err().to_string();
+    assert!(refusal.contains("free bytes"), "{refusal}");
+    world.write(10);
+    world.check(1);
+}
+
 fn is_parity(name: &str) -> bool {
     name.contains("parity")
 }
