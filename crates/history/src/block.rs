@@ -2,7 +2,7 @@
 //!
 //! | Section | Holds | Archived |
 //! | --- | --- | --- |
-//! | Chunks | 128 outcomes each, compressed, without the hashes that their bytes give | Yes |
+//! | Chunks | Up to 128 outcomes each, compressed, without the hashes that their bytes give | Yes |
 //! | Head | The [`Summary`], and each chunk's [`Page`] | Yes |
 //! | Keys | Its entries of the index, sorted | In a part |
 //! | Tail | This node's [`Times`] and the pages above; then its own length and hash | No |
@@ -29,6 +29,9 @@ use crate::{
 
 /// Outcomes in a chunk: few enough to unpack for one receipt, and enough to compress.
 pub(crate) const CHUNK: u32 = 128;
+/// From [version 7](kestrel_protocol::Fork::ShortChunks) a chunk also ends once it has this much unpacked.
+/// If any of a block's does, each [`Page::pack`] is the index of its chunk's first outcome.
+const CHUNK_BYTES: usize = 1 << 20;
 /// About what an outcome takes in a file besides its transaction.
 const EXTRA_BYTES: usize = 160;
 /// More than any tail takes, with its length and its hash.
@@ -38,7 +41,7 @@ const TAIL_BYTES: u64 = 512;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Record {
     pub number: u64,
-    head: Page,
+    pub head: Page,
     pub whole: Page,
 }
 
@@ -124,7 +127,7 @@ impl Encoded {
         let mut file = Vec::with_capacity(summary.size_bytes as usize + EXTRA_BYTES * count);
         let mut head =
             postcard::to_stdvec(&Summary { times: Times::default(), ..summary.clone() })?;
-        let (mut chunk, mut seen) = (Vec::new(), 0);
+        let (mut chunk, mut pages, mut first, mut seen) = (Vec::new(), Vec::new(), 0, 0);
         let mark = if summary.is_digested { DIGESTED } else { 0 };
         for outcome in outcomes {
             let place = Place { number, index: seen };
@@ -132,10 +135,16 @@ impl Encoded {
             entries.extend(more_keys(&outcome).into_iter().map(|key| key.entry(place)));
             chunk = postcard::to_extend(&(outcome.sender, &outcome.raw, &outcome.ending), chunk)?;
             seen += 1;
-            if seen % CHUNK == 0 || seen == summary.outcomes() {
-                Page::append(0, &mut file, &compress_prepend_size(&chunk)).write(&mut head);
+            let is_full = summary.has_short_chunks && chunk.len() >= CHUNK_BYTES;
+            if is_full || seen % CHUNK == 0 || seen == summary.outcomes() {
+                pages.push(Page::append(first, &mut file, &compress_prepend_size(&chunk)));
                 chunk.clear();
+                first = seen;
             }
+        }
+        let is_even = pages.iter().all(|page| page.pack % CHUNK == 0);
+        for page in pages {
+            Page { pack: if is_even { 0 } else { page.pack }, ..page }.write(&mut head);
         }
         assert_eq!(seen, summary.outcomes(), "a block is stored whole");
         let head = Page::append(0, &mut file, &head);
@@ -195,6 +204,28 @@ impl StoredBlock {
         Ok(Self { summary: Summary { times, ..summary }, record, chunks: head.slice_ref(chunks) })
     }
 
+    fn page(&self, chunk: usize) -> Page {
+        Page::parse(&mut &self.chunks[chunk * Page::BYTES..])
+    }
+
+    /// The index of a chunk's first outcome. Past the last chunk it is the number of outcomes.
+    fn start_of(&self, chunk: usize) -> u32 {
+        if chunk * Page::BYTES >= self.chunks.len() {
+            return self.summary.outcomes();
+        }
+        Some(self.page(chunk).pack).filter(|it| *it > 0).unwrap_or(chunk as u32 * CHUNK)
+    }
+
+    fn chunk_with(&self, index: u32) -> usize {
+        let (mut chunk, mut past) = (0, self.chunks.len() / Page::BYTES);
+        while past - chunk > 1 {
+            let middle = chunk.midpoint(past);
+            (chunk, past) =
+                if self.start_of(middle) <= index { (middle, past) } else { (chunk, middle) };
+        }
+        chunk
+    }
+
     /// It leaves out the chunks that would take it past `most_bytes`, but never the first.
     pub(crate) async fn outcomes(
         &self,
@@ -208,8 +239,8 @@ impl StoredBlock {
         if indices.is_empty() {
             return Ok(found);
         }
-        let chunks = indices.start / CHUNK..indices.end.div_ceil(CHUNK);
-        let page = |chunk| Page::parse(&mut &self.chunks[chunk as usize * Page::BYTES..]);
+        let chunks = self.chunk_with(indices.start)..=self.chunk_with(indices.end - 1);
+        let page = |chunk| self.page(chunk);
         let (object, mut pages) =
             (self.record.object(storage), Vec::from_iter(chunks.clone().map(page)));
         pages.truncate(fitting(pages.iter().map(|page| page.len as usize), most_bytes, reach)?);
@@ -223,7 +254,7 @@ impl StoredBlock {
         for (chunk, packed) in chunks.zip(read) {
             let unpacked = decompress_size_prepended(&packed).or(Err(DeserializeBadEncoding))?;
             let mut rest = &unpacked[..];
-            for index in chunk * CHUNK..indices.end.min((chunk + 1) * CHUNK) {
+            for index in self.start_of(chunk)..indices.end.min(self.start_of(chunk + 1)) {
                 let (sender, raw, ending): (Address, alloy_primitives::Bytes, Ending);
                 ((sender, raw, ending), rest) = postcard::take_from_bytes(rest)?;
                 if index >= indices.start {

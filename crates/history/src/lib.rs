@@ -166,6 +166,13 @@ impl History {
         })
     }
 
+    /// Fails unless the archive answers now, if any block has left this disk. The first leaves first.
+    pub fn read_oldest_anew(&self, reach: Reach) -> Result<()> {
+        let record = self.block(0, reach)?.record;
+        let read = self.storage.pages(record.object(&self.storage), vec![record.head], reach);
+        reach.wait(read).map(drop)
+    }
+
     /// The outcomes at these indices of a block.
     pub fn outcomes(
         &self,

@@ -62,7 +62,7 @@ impl Reach {
 /// Some bytes of an object, with their hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Page {
-    /// Which of its part's objects it is in. A block has only one.
+    /// Which of its part's objects it is in. A block has only one, and [uses this otherwise](crate::block).
     pub pack: u32,
     pub offset: u32,
     pub len: u32,

@@ -23,6 +23,9 @@ pub struct Summary {
     /// as marks in the index, so it is false in a summary that has been read back.
     #[serde(skip)]
     pub is_digested: bool,
+    /// Whether its version lets a chunk end early. It too is false in a summary that has been read back.
+    #[serde(skip)]
+    pub has_short_chunks: bool,
 }
 
 impl Summary {

@@ -82,6 +82,7 @@ fn summary(number: u64, refused: u32) -> Summary {
         times: Times::default(),
         payout: None,
         is_digested: false,
+        has_short_chunks: false,
     }
 }
 
@@ -270,4 +271,34 @@ fn a_scan_unpacks_one_chunk_of_large_outcomes_at_a_time_and_many_of_small_ones()
         let first = history.first_outcomes(&block, 0..count, Reach::Disk).unwrap();
         assert_eq!(first.len() as u32, expected);
     }
+}
+
+#[test]
+fn one_of_many_large_outcomes_is_read_without_the_others() {
+    let site = Site::new();
+    let (history, count) = (History::open(site.without_archive("rpc-1")).unwrap(), 3 * CHUNK + 5);
+    let padded = |index| {
+        let raw = vec![index as u8; if (100..270).contains(&index) { 300_000 } else { 100 }];
+        Outcome { hash: alloy_primitives::keccak256(&raw), raw: raw.into(), ..outcome(0, index) }
+    };
+    let summary = Summary { has_short_chunks: true, ..summary(0, count) };
+    history.put(&summary, (0..count).map(padded)).unwrap();
+    let block = history.block(0, Reach::Disk).unwrap();
+    for index in 0..count {
+        let read = history.outcomes(&block, index..index + 1, Reach::SmallArchived);
+        assert!(read.unwrap() == [padded(index)], "{index}");
+    }
+    let all = history.outcomes(&block, 1..count, Reach::Disk).unwrap();
+    assert!(all.into_iter().eq((1..count).map(padded)));
+}
+
+#[test]
+fn a_block_with_no_long_chunk_has_the_same_bytes_in_every_version() {
+    let site = Site::new();
+    let (history, count) = (History::open(site.without_archive("rpc-1")).unwrap(), 3 * CHUNK + 5);
+    let [old, new] = [false, true].map(|has_short_chunks| {
+        let summary = Summary { has_short_chunks, ..summary(0, count) };
+        history.encode(&summary, (0..count).map(|index| outcome(0, index))).unwrap().file
+    });
+    assert!(old == new);
 }

@@ -77,6 +77,7 @@ impl History {
                 times,
                 payout,
                 is_digested: false,
+                has_short_chunks: false,
             };
             let mut outcomes = Vec::new();
             for chunk in 0..summary.outcomes().div_ceil(CHUNK) {

@@ -163,6 +163,11 @@ pub enum Fork {
     LossSparesClosedBlocks,
     /// After a recovery, a bank's edits apply only once the approver has vouched for the token that made them.
     EditsAwaitTheApprover,
+    /// An rpc node's history ends a chunk of outcomes at about 1 MiB. Before, each had 128 of any size.
+    ShortChunks,
+    /// In each line for heavy work, senders that have never paid alternate with those that have. Before,
+    /// all stood in the order of their arrival.
+    NewSendersAlternate,
 }
 
 impl Fork {
@@ -221,6 +226,7 @@ impl Fork {
             Self::Rejoining | Self::OwnKeys => 6,
             Self::Deadlines | Self::AcceptanceIsKept => 6,
             Self::ColdTables => 6,
+            Self::ShortChunks | Self::NewSendersAlternate => 7,
             Self::RevertsAreKept => 7,
             Self::ExpiriesAreListed => 7,
             Self::OneMissPerStall => 7,

@@ -107,7 +107,7 @@ fn read_page(blocks: &Blocks, request: &FetchBlock) -> Result<Page> {
     let (mut outcomes, mut bytes, mut next) = (Vec::new(), 0, request.first);
     while next < summary.outcomes() && bytes < PAGE_BYTES {
         let end = summary.outcomes().min((next / CHUNK + 1) * CHUNK);
-        for outcome in blocks.history.outcomes(&block, next..end, Reach::Archive)? {
+        for outcome in blocks.history.first_outcomes(&block, next..end, Reach::Archive)? {
             if bytes < PAGE_BYTES {
                 bytes += serialized_size(&outcome).map_err(HistoryError::from)?;
                 outcomes.push(outcome);
@@ -211,6 +211,7 @@ async fn fetch_genesis(node: &Node, blocks: &Blocks) -> anyhow::Result<Option<u6
         times: Times::default(),
         payout: None,
         is_digested: false,
+        has_short_chunks: false,
     };
     let history = blocks.history.clone();
     blocking(move || history.put(&summary, std::iter::empty())).await?;

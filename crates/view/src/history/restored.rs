@@ -80,6 +80,7 @@ pub(super) fn copy(
         Ok((outcomes, block)) if block.summary.header.hash() == hash => {
             let summary = Summary {
                 is_digested: Fork::HashesAreDigested.is_active_in(version),
+                has_short_chunks: Fork::ShortChunks.is_active_in(version),
                 ..block.summary.clone()
             };
             new.put(&summary, outcomes.into_iter())

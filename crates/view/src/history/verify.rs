@@ -80,6 +80,7 @@ pub fn verify(result: &BlockResult, committed: &Proposal) -> Result<Summary, For
         times: Times::default(),
         payout: *payout,
         is_digested: committed.manifest.has(Fork::HashesAreDigested),
+        has_short_chunks: committed.manifest.has(Fork::ShortChunks),
     })
 }
 

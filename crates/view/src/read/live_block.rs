@@ -204,6 +204,7 @@ impl LiveBlock {
             times: *self.times.lock(),
             payout: self.payout(),
             is_digested: self.block.manifest.has(Fork::HashesAreDigested),
+            has_short_chunks: self.block.manifest.has(Fork::ShortChunks),
         }
     }
 
