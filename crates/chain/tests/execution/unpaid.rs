@@ -81,6 +81,31 @@ impl Flood {
 }
 
 #[test]
+fn new_wallets_cannot_time_out_the_heaviest_call_of_a_wallet_that_has_paid() {
+    for flooders in [20, 200] {
+        let waits = [6, kestrel_protocol::VERSION].map(|version| {
+            let mut flood = Flood::new(version, flooders);
+            let honest = flood.chain.wallets[0];
+            flood.chain.send(honest.pay(0, honest.address, 1));
+            flood.send();
+            flood.wait_for(1, HEAVIEST)
+        });
+        assert!(matches!(waits, [None, Some(..10)]), "{flooders} flooders: {waits:?}");
+    }
+}
+
+#[test]
+fn wallets_that_have_paid_cannot_time_out_the_heaviest_call_of_a_new_one() {
+    let mut flood = Flood::new(kestrel_protocol::VERSION, 20);
+    for wallet in &flood.chain.wallets.clone()[1..] {
+        flood.chain.send(wallet.pay(0, wallet.address, 1));
+        flood.chain.send(wallet.charged_for(1, HEAVIEST, Then::Stop));
+    }
+    let call = flood.chain.send(flood.chain.wallets[0].charged_for(0, HEAVIEST, Then::Stop));
+    assert!((0..10).any(|_| included(&flood.chain.block()).contains(&call.hash)));
+}
+
+#[test]
 fn a_shorter_call_gets_past_the_first_wave_of_a_flood() {
     for (flooders, gas) in [(200, HEAVIEST / 200), (20, HEAVIEST / 20)] {
         let waits = [2, 3].map(|version| {

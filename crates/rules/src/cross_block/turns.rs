@@ -2,8 +2,10 @@
 //!
 //! From version 3 on a sender stands in one of four lines, by the work that it has had since it last
 //! paid for a transaction. So work that nobody pays for soon stands in the way only of its own kind.
+//! From version 7 on, senders that have never paid take turns in each line with those that have, since
+//! only the first can be had in any number for free.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::Address;
 use alloy_primitives::map::AddressMap;
@@ -62,6 +64,8 @@ pub(crate) fn line_for(unpaid: Work) -> usize {
 pub(crate) struct Turns {
     pub by_ticket: BTreeMap<u64, Address>,
     tickets: AddressMap<u64>,
+    /// The even tickets, and the odd ones.
+    by_parity: [BTreeSet<u64>; 2],
     pub served: Served,
 }
 
@@ -71,10 +75,12 @@ impl Turns {
         let old = self.tickets.remove(&sender);
         if let Some(old) = old {
             self.by_ticket.remove(&old);
+            self.by_parity[old as usize % 2].remove(&old);
         }
         if let Some(ticket) = ticket {
             self.tickets.insert(sender, ticket);
             self.by_ticket.insert(ticket, sender);
+            self.by_parity[ticket as usize % 2].insert(ticket);
         }
         old
     }
@@ -141,5 +147,16 @@ impl Turns {
     /// A ticket behind all the others of a line.
     pub fn next_ticket(&self, line: usize) -> u64 {
         self.in_line(line).next_back().map_or((line as u64) << PLACE_BITS, |(last, _)| last + 1)
+    }
+
+    /// A ticket behind the first of a line and all of the sender's kind there, or behind everybody if it
+    /// has just had its turn in that line. Senders that have paid have the odd ones, so the kinds alternate.
+    pub fn next_ticket_of_kind(&self, sender: Address, line: usize, has_paid: bool) -> u64 {
+        let [start, end] = [line, line + 1].map(|it| (it as u64) << PLACE_BITS);
+        let mut all = self.in_line(line).map(|(ticket, _)| ticket);
+        let ahead = if self.line(sender) == Some(line) { all.next_back() } else { all.next() };
+        let last = self.by_parity[usize::from(has_paid)].range(start..end).next_back();
+        let least = ahead.max(last).map_or(start, |ticket| ticket + 1);
+        least + u64::from((least % 2 == 1) != has_paid)
     }
 }

@@ -254,8 +254,12 @@ impl<E: Executor> Execution<E> {
     }
 
     fn send_to_back(&mut self, sender: Address) {
-        let line = line_for(self.cross_block.unpaid(sender));
-        self.edit(Edit::Turn(sender, Some(self.cross_block.turns.next_ticket(line))));
+        let (line, turns) = (line_for(self.cross_block.unpaid(sender)), &self.cross_block.turns);
+        let ticket = match self.env.has(Fork::NewSendersAlternate) {
+            true => turns.next_ticket_of_kind(sender, line, self.nonce(sender) > 0),
+            false => turns.next_ticket(line),
+        };
+        self.edit(Edit::Turn(sender, Some(ticket)));
     }
 
     pub(super) fn end_turn_if_done(&mut self, sender: Address) {
