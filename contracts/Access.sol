@@ -31,6 +31,8 @@ contract Access {
         uint8 seenArgument;
         /// A restore may undo a revocation. So rpc nodes honour a grant only until the next one.
         uint64 recovery;
+        /// When it was revoked.
+        uint64 endedAt;
     }
 
     struct Wallet {
@@ -59,6 +61,9 @@ contract Access {
     uint64 private revocations;
     uint64 private dismissals;
     mapping(bytes32 terms => Request) private requests;
+    /// @dev When a wallet's earlier bank last saw it. Rpc nodes never tell that bank that what it may
+    /// have seen does not exist.
+    mapping(address wallet => mapping(address bank => uint64 time)) private leftAt;
 
     event Requested(address indexed officer, address indexed account, Kind kind, bytes4 selector);
     event Granted(address indexed account, Kind kind, bytes4 selector, uint8 seenArgument);
@@ -87,7 +92,7 @@ contract Access {
             }
             if (right.kind == Kind.Officer && !old.isHeld) ++officers;
             bool hasRejoined = !old.isListed || (old.hasRejoined && old.recovery == recovery);
-            grants[key] = Grant(true, true, hasRejoined, right.seenArgument, recovery);
+            grants[key] = Grant(true, true, hasRejoined, right.seenArgument, recovery, 0);
             emit Granted(right.account, right.kind, right.selector, right.seenArgument);
         }
     }
@@ -98,7 +103,8 @@ contract Access {
         for (uint256 i = 0; i < rights.length; ++i) {
             Right calldata right = rights[i];
             require(right.kind != Kind.Officer, "an officer is removed by dismiss");
-            grants[keyOf(right)].isHeld = false;
+            Grant storage old = grants[keyOf(right)];
+            if (old.isHeld) (old.isHeld, old.endedAt) = (false, uint64(block.timestamp));
             emit Revoked(right.account, right.kind, right.selector);
         }
     }
@@ -131,6 +137,7 @@ contract Access {
         bool hasConsent = wallet != address(0) && signer(consent(wallet, old.nonce), signature) == wallet;
         require(hasConsent, "this is not the wallet's present consent to this bank");
         require(!old.isSuspended && !holds(Kind.Bank, old.bank), "the wallet must be released first");
+        if (old.bank != address(0)) noteLeaving(wallet, old.bank);
         wallets[wallet] = Wallet(msg.sender, old.nonce + 1, false);
         emit Registered(wallet, msg.sender);
     }
@@ -141,6 +148,7 @@ contract Access {
         bool isOwn = old.bank == msg.sender && holds(Kind.Bank, msg.sender);
         require(isOwn || holds(Kind.Officer, msg.sender), "only the wallet's bank or an officer may release it");
         require(old.bank != address(0), "the wallet has no bank");
+        noteLeaving(wallet, old.bank);
         wallets[wallet] = Wallet(address(0), old.nonce, false);
         emit Released(wallet, old.bank);
     }
@@ -149,6 +157,11 @@ contract Access {
         require(wallets[wallet].bank == msg.sender, "only the wallet's bank may suspend or resume it");
         wallets[wallet].isSuspended = isSuspended;
         emit Suspended(wallet, msg.sender, isSuspended);
+    }
+
+    function noteLeaving(address wallet, address bank) private {
+        Grant memory own = grantOf(Kind.Bank, bank);
+        leftAt[wallet][bank] = own.isHeld ? uint64(block.timestamp) : own.endedAt;
     }
 
     /// @dev If not, the caller's request is recorded.

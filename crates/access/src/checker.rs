@@ -31,13 +31,15 @@ const NO_TOKEN: &str = "this chain is private; send a token in X-Authorization-T
 
 pub struct TokenChecker {
     chain_id: u64,
+    /// The chain's time in Unix milliseconds, which a wrong clock on this machine does not change.
+    now_ms: Box<dyn Fn() -> u64 + Send + Sync>,
     signers: Mutex<Recent<Token, Address, KEPT>>,
     turns: Budget,
     recoveries: Batcher<Signed, Option<Address>>,
 }
 
 impl TokenChecker {
-    pub fn spawn(chain_id: u64) -> Self {
+    pub fn spawn(chain_id: u64, now_ms: impl Fn() -> u64 + Send + Sync + 'static) -> Self {
         let slots = quarter_of_cores();
         let capacity = 4 * slots * BATCH;
         let turns = Budget::new(kestrel_admission::Shape {
@@ -55,7 +57,7 @@ impl TokenChecker {
         };
         let shape = Paced(Shape { queue: capacity, batch: BATCH, slots }, GAP);
         let recoveries = Batcher::spawn_blocking(shape, recover);
-        Self { chain_id, signers: Mutex::default(), turns, recoveries }
+        Self { chain_id, now_ms: Box::new(now_ms), signers: Mutex::default(), turns, recoveries }
     }
 
     async fn recover(&self, caller: &Caller, token: Token) -> Result<Address, Unidentified> {
@@ -76,7 +78,7 @@ impl Viewers for TokenChecker {
     ) -> BoxFuture<'a, Result<Viewer, Unidentified>> {
         Box::pin(async move {
             let token = Token::parse(text)?;
-            let lasts = token.time_left(self.chain_id, kestrel_net::unix_ms())?;
+            let lasts = token.time_left(self.chain_id, (self.now_ms)())?;
             let known = self.signers.lock().get(&token);
             let address = match known {
                 Some(address) => address,
@@ -119,7 +121,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_flood_of_fresh_or_false_tokens_waits_behind_another_clients() {
-        let (checker, clients) = (TokenChecker::spawn(7), Clients::default());
+        let (checker, clients) = (TokenChecker::spawn(7, kestrel_net::unix_ms), Clients::default());
         let replies = reply_budget("test", &Settings::default());
         let from = |host: u8| {
             RelayedConnection::new(&clients, &replies)

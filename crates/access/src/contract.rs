@@ -17,6 +17,7 @@ const GRANTS: u64 = 0;
 pub(crate) const KEYS: U256 = U256::ONE;
 const WALLETS: u64 = 2;
 const COUNTERS: u64 = 3;
+const LEFT_AT: u64 = 5;
 
 sol! {
     #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -119,6 +120,7 @@ pub(crate) struct Grant {
     pub has_rejoined: bool,
     pub seen_argument: u8,
     pub recovery: u64,
+    pub ended_s: u64,
 }
 
 /// The contract's `Wallet`.
@@ -131,7 +133,7 @@ pub(crate) struct Wallet {
 
 impl Grant {
     pub fn slot(key: B256) -> U256 {
-        in_mapping(GRANTS, key)
+        in_mapping(U256::from(GRANTS), key)
     }
 
     pub fn read(word: U256) -> Self {
@@ -141,13 +143,19 @@ impl Grant {
             has_rejoined: word.bit(16),
             seen_argument: word.byte(3),
             recovery,
+            ended_s: (word >> 96usize).wrapping_to(),
         }
     }
 }
 
 impl Wallet {
     pub fn slot(wallet: Address) -> U256 {
-        in_mapping(WALLETS, wallet.into_word())
+        in_mapping(U256::from(WALLETS), wallet.into_word())
+    }
+
+    /// The slot that says when `bank` lost it.
+    pub fn slot_of_leaving(wallet: Address, bank: Address) -> U256 {
+        in_mapping(in_mapping(U256::from(LEFT_AT), wallet.into_word()), bank.into_word())
     }
 
     pub fn read(word: U256) -> Self {
@@ -156,8 +164,8 @@ impl Wallet {
     }
 }
 
-fn in_mapping(slot: u64, key: B256) -> U256 {
-    keccak256([key, U256::from(slot).into()].map(|word| word.0).as_flattened()).into()
+fn in_mapping(slot: U256, key: B256) -> U256 {
+    keccak256([key, slot.into()].map(|word| word.0).as_flattened()).into()
 }
 
 /// The slots of the keys that have been granted, from the first.

@@ -9,7 +9,7 @@
 //! - A method or a subscription that the table does not name is for auditors only.
 //! - A ruling depends only on the call, the contract of rights, and which accounts have code.
 //! - What a caller may not ask gets an error, and never a false zero. A transaction that it may not
-//!   see is answered like one that does not exist.
+//!   see is answered like one that does not exist, unless the caller can have seen it before.
 //! - No code runs for anybody but an auditor, unless the officers have listed it.
 //! - No rule of execution changes, so followers and verifiers know nothing of this crate.
 //!
@@ -29,4 +29,4 @@ pub mod token;
 pub use checker::TokenChecker;
 pub use rights::{BankState, Listed, Rights, Standing};
 pub use sight::{Ruling, Sight};
-pub use table::{Call, Class, METHODS, Query, SUBSCRIPTIONS, class_of};
+pub use table::{Call, Class, METHODS, Query, SUBSCRIPTIONS, Sent, class_of};

@@ -70,9 +70,41 @@ impl Rights<'_> {
 
     /// Whether it is an auditor or a bank that has seen nobody else's business since a recovery.
     pub(crate) fn awaits_renewal(&self, account: Address) -> bool {
-        let audit = self.grant(Right::of(Kind::Auditor, account).key());
-        (audit.is_held && self.has_lapsed(Kind::Auditor, audit))
+        self.is_lapsed(Right::of(Kind::Auditor, account))
             || self.bank_state(account).is_some_and(|it| it != BankState::Active)
+    }
+
+    /// The last time at which `viewer` lost a right that showed it `wallet`, in Unix seconds.
+    pub(crate) fn lost_sight_s(&self, viewer: Address, wallet: Address) -> Option<u64> {
+        let ended_s = |kind| self.grant(Right::of(kind, viewer).key()).ended_s;
+        let left_s = self.read(Wallet::slot_of_leaving(wallet, viewer)).saturating_to();
+        let revoked_s = if self.wallet(wallet).bank == viewer { ended_s(Kind::Bank) } else { 0 };
+        Some(ended_s(Kind::Auditor).max(left_s).max(revoked_s)).filter(|it| *it > 0)
+    }
+
+    /// Whether only a recovery keeps this right from being in force.
+    pub(crate) fn is_lapsed(&self, right: Right) -> bool {
+        let grant = self.grant(right.key());
+        grant.is_held && self.has_lapsed(right.kind, grant)
+    }
+
+    /// What is left to do after a recovery, before every wallet can send again.
+    pub fn left_to_renew(&self) -> Option<String> {
+        let listed = if self.recovery == 0 { Vec::new() } else { self.list() };
+        let is_in_review = |it: &&Listed| {
+            it.right.kind == Kind::Bank
+                && self.bank_state(it.right.account) == Some(BankState::InReview)
+        };
+        let lapsed = listed.iter().filter(|it| it.has_lapsed).count();
+        match (lapsed, listed.iter().filter(is_in_review).count()) {
+            (0, 0) => None,
+            (0, banks) => {
+                Some(format!("each bank must run `kestrel access rejoin`, and {banks} did not yet"))
+            }
+            _ => Some(format!(
+                "two officers must run `kestrel access renew`, or revoke what has lapsed ({lapsed} in all)"
+            )),
+        }
     }
 
     /// The bank that has registered a wallet, unless the officers have removed that.

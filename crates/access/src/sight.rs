@@ -8,7 +8,7 @@ use kestrel_protocol::gateway;
 use kestrel_rpc_types::rejection::{Rejection, RejectionReason};
 
 use crate::{
-    BankState, Call, Query, Rights,
+    BankState, Call, Query, Rights, Sent,
     contract::{self, Kind, Right},
 };
 
@@ -21,6 +21,10 @@ const GATEWAY_CALLS: [[u8; 4]; 3] = [
 /// It pays its third argument, and its gas shows whether that account has ever been used.
 const CLAIM_FOR: [u8; 4] = gateway::claimForCall::SELECTOR;
 
+/// A right holds until the block that ends it is final. So its holder can have seen transactions that came
+/// later than that block: by seconds as a rule, and by more in a stall.
+const LAST_SIGHT_S: u64 = 3_600;
+
 const UNSEEN_ADDRESS: &str = "this token does not see that address";
 const FOR_AUDITORS: &str = "only an auditor may ask this of a private chain";
 const UNSEEN_TOPICS: &str =
@@ -31,8 +35,9 @@ const NEW_CODE: &str =
 const UNLISTED: &str =
     "the officers have not listed this function, and a payment's data must be text";
 const UNSEEN_ARGUMENT: &str = "this function must name an address that its caller sees";
-const LAPSED: &str = "this token's right has lapsed in a restore, so it cannot be told whether there \
-                      is such a transaction; ask again once the officers have renewed it, and a bank has rejoined";
+const LAPSED: &str = "this token's right has lapsed in a restore, so it cannot be told which \
+                      transactions there are; ask again once the officers have renewed it, and a bank has rejoined";
+const NO_LONGER: &str = "this token no longer sees that transaction's sender";
 const NO_ROLE: &str = "only an officer or a bank may call the contract of rights, and after a restore \
                        the officers must grant a bank its right again";
 
@@ -72,16 +77,33 @@ impl<'a> Sight<'a> {
             || self.by_right(self.viewer.is_some_and(is_its_wallet))
     }
 
+    /// Whether it sees a transaction, or a right that it has lost can have shown it that.
+    pub fn can_have_seen(&self, Sent { sender, time_s }: Sent) -> bool {
+        let lost_s = || self.rights.lost_sight_s(self.viewer?, sender);
+        self.sees(sender) || lost_s().is_some_and(|lost_s| time_s <= lost_s + LAST_SIGHT_S)
+    }
+
     pub fn rule(&self, query: &Query) -> Ruling {
         let sees_all = |addresses: &[Address]| addresses.iter().all(|it| self.sees(*it));
         let unless = |is_allowed, why| if is_allowed { Ok(()) } else { Err(why) };
         let ruled = match query {
             Query::Nothing => Ok(()),
+            Query::NamedBlock => {
+                let right = self.viewer.map(|it| Right::of(Kind::Auditor, it));
+                unless(!right.is_some_and(|it| self.rights.is_lapsed(it)), LAPSED)
+            }
             Query::Addresses(addresses) => unless(sees_all(addresses), UNSEEN_ADDRESS),
             Query::Call(call) if self.sees(call.from) => self.may_run(call),
             Query::Call(_) => Err(UNSEEN_ADDRESS),
-            Query::Sender(Some(sender)) if self.sees(*sender) => Ok(()),
-            Query::Sender(_) => return self.rule_on_unseen(),
+            Query::Sender(Some(sent)) if self.sees(sent.sender) => Ok(()),
+            Query::Sender(Some(sent)) if self.can_have_seen(*sent) => Err(NO_LONGER),
+            // After a restore a `null` or a silence means "send it again".
+            Query::Sender(_) | Query::Statuses { has_hashes: true, .. }
+                if self.awaits_renewal() =>
+            {
+                Err(LAPSED)
+            }
+            Query::Sender(_) => return Ruling::Unknown,
             Query::Logs(topics) => {
                 let names_own = |list: &Vec<B256>| {
                     !list.is_empty() && list.iter().all(|word| self.sees_word(word.as_slice()))
@@ -96,14 +118,9 @@ impl<'a> Sight<'a> {
         ruled.err().filter(|_| !self.is_auditor()).map_or(Ruling::Allowed, Ruling::Forbidden)
     }
 
-    /// For a transaction that it does not see, or that does not exist. After a restore a `null` means "send
-    /// it again", so a viewer that would see more with its right renewed gets none.
-    pub fn rule_on_unseen(&self) -> Ruling {
-        let awaits_renewal = self.viewer.is_some_and(|it| self.rights.awaits_renewal(it));
-        match awaits_renewal && !self.is_auditor() {
-            true => Ruling::Forbidden(LAPSED),
-            false => Ruling::Unknown,
-        }
+    /// Whether it would see more with its right renewed.
+    fn awaits_renewal(&self) -> bool {
+        self.viewer.is_some_and(|it| self.rights.awaits_renewal(it)) && !self.is_auditor()
     }
 
     /// Whether the chain takes a transaction. That depends on its sender, who gets its receipt, and not
@@ -116,11 +133,21 @@ impl<'a> Sight<'a> {
         if call.to != Some(contract::ADDRESS) || !has_seat() {
             let wallet = rights.wallet(call.from);
             let has_role = || [Kind::Bank, Kind::Auditor, Kind::Officer].map(|it| sender.holds(it));
+            // The officers need gas to renew the rights, so whoever could send before may give them some.
+            let funds_an_officer = || {
+                call.data.is_empty() && call.to.is_some_and(|to| rights.holds(Kind::Officer, to))
+            };
+            let could_send = || {
+                let roles = [Kind::Bank, Kind::Auditor].map(|it| Right::of(it, call.from));
+                rights.is_lapsed(Right::UNREGISTERED)
+                    || roles.iter().any(|it| rights.is_lapsed(*it))
+            };
             match rights.bank_in(wallet) {
                 _ if wallet.is_suspended => {
                     return Err(WalletSuspended.because("this sender's bank has suspended it"));
                 }
                 Some((_, BankState::Active)) => {}
+                Some((_, BankState::Lapsed)) if funds_an_officer() => {}
                 Some(_) => {
                     return Err(WalletSuspended.because(
                         "this sender's bank has yet to rejoin after a restore; try again later",
@@ -128,6 +155,7 @@ impl<'a> Sight<'a> {
                 }
                 None if rights.in_force(Right::UNREGISTERED).is_some() => {}
                 None if has_role().contains(&true) => {}
+                None if funds_an_officer() && could_send() => {}
                 None => {
                     return Err(NotRegistered
                         .because("this chain now takes only senders that a bank has registered"));

@@ -111,13 +111,15 @@ fn find(table: &[(&str, Class)], wanted: &str) -> Class {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Query {
     Nothing,
+    /// Nobody's, once it is redacted. It names a block, and so may be meant to read that one's transactions.
+    NamedBlock,
     /// Each of these addresses'.
     Addresses(Vec<Address>),
     Call(Call),
     /// That of this transaction's sender, which the node must look up.
     Hash(TxHash),
-    /// That of a sender which it has looked up, if it found any.
-    Sender(Option<Address>),
+    /// That of the sender of a transaction which it has looked up, if it found any.
+    Sender(Option<Sent>),
     /// That of the addresses in any one of these lists of topics.
     Logs(Vec<Vec<B256>>),
     Statuses {
@@ -128,6 +130,14 @@ pub enum Query {
     Installed,
     Rights,
     Everything,
+}
+
+/// Who sent a transaction, and when.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sent {
+    pub sender: Address,
+    /// The timestamp of its final block, or else the time at which it was accepted.
+    pub time_s: u64,
 }
 
 /// What decides which code a transaction runs.
@@ -183,6 +193,10 @@ impl Query {
             senders: Option<Vec<Address>>,
         }
         Ok(match class {
+            Class::Redacted(Redaction::Block(_)) => match args.optional::<Value>("block")? {
+                Some(Value::String(name)) if !name.starts_with("0x") => Self::Nothing,
+                _ => Self::NamedBlock,
+            },
             Class::NoToken | Class::AnyToken | Class::Redacted(_) | Class::Withdrawal => {
                 Self::Nothing
             }

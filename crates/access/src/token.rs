@@ -11,7 +11,7 @@ use kestrel_crypto::Signed;
 
 pub const HEADER: &str = "x-authorization-token";
 pub const LONGEST_LIFE: Duration = Duration::from_secs(24 * 3_600);
-/// How far a wallet's clock may be ahead of a node's.
+/// How far a wallet's clock may be ahead of the chain's.
 const CLOCK_ERROR_S: u64 = 60;
 const SIGNATURE_BYTES: usize = 65;
 const BYTES: usize = SIGNATURE_BYTES + 29;

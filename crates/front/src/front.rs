@@ -94,7 +94,9 @@ fn methods(backend: Arc<dyn Backend>, holds: &Arc<Holds>, node: &Node) -> Method
     add_freshness(&mut table, &backend, &node.data);
     table.should_repeat = Some(should_repeat);
     if node.genesis.is_private() {
-        table.viewers = Some(Arc::new(TokenChecker::spawn(node.genesis.params.chain_id)));
+        let (chain_id, clock) = (node.genesis.params.chain_id, backend.clone());
+        table.viewers =
+            Some(Arc::new(TokenChecker::spawn(chain_id, move || clock.harrowgate_ms())));
     }
     let [receipts, transactions, polls] = [holds; 3].map(Arc::clone);
     table.add(RECEIPT, move |request, call| {

@@ -385,6 +385,10 @@ impl Backend for Remote {
         *self.0.shed.lock() = Some((Instant::now(), distance));
     }
 
+    fn harrowgate_ms(&self) -> u64 {
+        self.0.nodes.read().harrowgate_ms()
+    }
+
     fn committed_end(&self) -> Position {
         self.0
             .nodes

@@ -227,7 +227,7 @@ impl Health {
     /// | `coldProblem`, `coldArchiveProblem` | ledger | why it cannot fetch or read those runs; why the leader cannot store them |
     /// | `archiveProblem` | log, ledger, rpc | why it can archive or drop no more, or what damage it has found |
     /// | `snapshotProblem` | log | why it has failed to archive the state, several times in a row |
-    /// | `expiryProblem`, `delayProblem`, `sheddingProblem` | rpc | [how its wallets fare](crate::problems) |
+    /// | `expiryProblem`, `delayProblem`, `sheddingProblem`, `rightsProblem` | rpc | [how its wallets fare](crate::problems) |
     /// | `hasArchive` | log, ledger | true if its config names an archive |
     /// | `archiveDamage` | log, ledger | which dropped segments the archive has lost |
     /// | `historyDamaged` | rpc | true while an object of its history has no good copy |

@@ -11,6 +11,7 @@ use crate::survey::NodeReport;
 pub const EXPIRING: &str = "expiryProblem";
 pub const LATE: &str = "delayProblem";
 pub const SHEDDING: &str = "sheddingProblem";
+pub const LAPSED: &str = "rightsProblem";
 
 const ARCHIVE_BEHIND: &str = "The archive is behind or damaged";
 
@@ -26,10 +27,11 @@ const fn kind(key: &'static str, name: &'static str, summary: &'static str) -> K
     Kind { key, name, summary }
 }
 
-const OF_PAYMENTS: [Kind; 3] = [
+const OF_PAYMENTS: [Kind; 4] = [
     kind(EXPIRING, "payments_expire", "Payments are expiring"),
     kind(LATE, "payments_late", "Payments are late"),
     kind(SHEDDING, "sends_shed", "Sends are being turned away"),
+    kind(LAPSED, "rights_lapsed", "Rights have lapsed in a recovery"),
 ];
 
 const OF_UPKEEP: [Kind; 9] = [

@@ -131,6 +131,9 @@ pub trait Backend: Send + Sync {
     /// Where Harrowgate's head ends in the log, as last heard.
     fn committed_end(&self) -> Position;
 
+    /// Harrowgate's time, as last heard and with the time since.
+    fn harrowgate_ms(&self) -> u64;
+
     /// Tells it that the log has records up to `end`.
     fn note_appended(&self, end: Position);
 }

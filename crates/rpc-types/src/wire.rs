@@ -221,6 +221,9 @@ pub struct Condition {
     pub keeps_wallet_index: bool,
     #[serde(with = "packed")]
     pub params: Arc<Params>,
+    /// See [`Backend::harrowgate_ms`](super::Backend::harrowgate_ms).
+    #[serde(default)]
+    pub harrowgate_ms: Option<u64>,
 }
 
 /// From the best node to ask to the worst.

@@ -184,6 +184,10 @@ impl Backend for Local {
         self.parts.sync.progress.heartbeat().end
     }
 
+    fn harrowgate_ms(&self) -> u64 {
+        self.parts.sync.progress.harrowgate_ms()
+    }
+
     fn note_appended(&self, end: Position) {
         self.parts.sync.progress.heard_log(end, Instant::now());
     }

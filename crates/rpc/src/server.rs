@@ -185,6 +185,7 @@ impl Server {
             keeps_past_state: self.keeps_past_state,
             keeps_wallet_index: self.keeps_wallet_index,
             params: self.backend.params(),
+            harrowgate_ms: Some(self.backend.harrowgate_ms()),
         }
     }
 

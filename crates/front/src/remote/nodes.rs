@@ -40,6 +40,8 @@ pub struct Nodes {
     by_name: BTreeMap<String, RpcNode>,
     /// The nearest of the fittest, in the same order at every front.
     chosen: Vec<Arc<Session>>,
+    /// Harrowgate's time as one of those last told it, and when that was.
+    told_time: Option<(u64, Instant)>,
 }
 
 impl RpcNode {
@@ -73,9 +75,19 @@ impl Nodes {
         round_trips.truncate(ROUND_TRIPS - 1);
         round_trips.push_front(took);
         let (heard_at, turn_due) = (Instant::now(), Instant::now() + TICK);
+        let told_time = condition.harrowgate_ms.map(|ms| (ms, heard_at));
         let node = RpcNode { session: session.clone(), condition, heard_at, turn_due, round_trips };
         self.by_name.insert(session.name.clone(), node);
         self.choose();
+        if self.chosen.iter().any(|it| Arc::ptr_eq(it, session)) {
+            self.told_time = told_time.or(self.told_time);
+        }
+    }
+
+    /// It outlasts every session. Before the first it is this machine's time.
+    pub fn harrowgate_ms(&self) -> u64 {
+        let now = |(ms, at): (u64, Instant)| ms + at.elapsed().as_millis() as u64;
+        self.told_time.map_or_else(kestrel_net::unix_ms, now)
     }
 
     /// The task of that node's session has run, and will again after a [`TICK`].

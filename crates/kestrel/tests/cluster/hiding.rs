@@ -67,6 +67,8 @@ async fn rights_outlast_a_restart_and_a_restore_brings_back_none_that_were_taken
     .await;
     access(&net, AUDITOR, &["show", &wallet]).await.failed_naming(&["forbidden"]);
     assert!(try_to_pay(&net).await.unwrap_err().to_string().contains("yet to rejoin"));
+    let says = async |words| net.run(&["status"]).await.stdout.contains(words).then_some(());
+    eventually("a status that asks for the renewal", async || says("access renew").await).await;
     let listed = access(&net, OFFICER, &["renew"]).await;
     assert!(listed.stdout.contains(&auditor));
     listed.failed_naming(&["--reviewed"]);

@@ -5,29 +5,32 @@
 //! itself rest on none. An answer may show a later block than that head, so the rights are read again
 //! before it leaves.
 
+mod hiding;
 mod pushing;
 mod sending;
 
 use std::{sync::Arc, time::Duration};
 
-use alloy_primitives::Address;
 use futures::future::join_all;
-use kestrel_access::{Class, Query, Rights, Ruling, Sight, class_of};
+use kestrel_access::{Class, Query, Rights, Ruling, Sent, Sight, class_of};
 use kestrel_admission::jsonrpc::{Answer, Encoded};
-use kestrel_node::Health;
+use kestrel_node::{Health, problems::LAPSED};
 use kestrel_protocol::TxHash;
 use kestrel_rpc_types::{
     error::{Error, Result},
     methods::{POLL, filter_id},
 };
-use kestrel_view::read::{blocks::Blocks, index::FoundTx};
-use serde::Deserialize;
-use serde_json::value::RawValue;
+use kestrel_view::{
+    read::{blocks::Blocks, index::FoundTx},
+    workers::off_thread,
+};
 
+use self::hiding::{Nulls, veiled};
 pub(super) use self::pushing::subscribe;
-use super::{Api, Args, Methods, Need, Params, Reads, Shared, Table, kestrel::pipeline, story};
+use super::{Api, Args, Methods, Need, Params, Reads, Shared, Table, kestrel::pipeline};
 
 const PIPELINE_INTERVAL: Duration = Duration::from_millis(250);
+const RECHECK_AFTER: Duration = Duration::from_millis(250);
 const LOST: &str = "this token has just lost the right to see this";
 
 pub fn register(methods: &mut Methods) {
@@ -53,14 +56,24 @@ pub fn register(methods: &mut Methods) {
 }
 
 impl Reads {
-    /// `kestrel status` has no token, so on a private chain it finds the pipeline at the ops port.
+    /// `kestrel status` has no token, so on a private chain it finds the pipeline at the ops port, and
+    /// there too what a recovery has left to do.
     pub async fn report_pipeline(&self, health: &Health) -> ! {
         let api = self.shared.serving(Default::default());
         if !api.is_private {
             std::future::pending().await
         }
+        let mut looked_at = None;
         loop {
             health.set("pipeline", pipeline(&api));
+            let (edition, shared) = (Some(api.edition()), api.shared.clone());
+            let look = move || Ok(shared.with_rights(|rights| rights.left_to_renew()));
+            if looked_at != edition
+                && let Ok(left) = off_thread(look).await
+            {
+                health.set(LAPSED, left);
+                looked_at = edition;
+            }
             kestrel_net::next_tick(PIPELINE_INTERVAL).await;
         }
     }
@@ -94,31 +107,30 @@ impl Api {
     }
 
     /// For news from the log, which may be later than a change of rights that the head still lacks.
-    /// The subscription's guard then judges by a head that has it.
-    pub(super) async fn await_rights_for_news(&self) -> Result<()> {
+    /// The subscription's guard then judges by a head that has it. This waits through an outage, since a
+    /// node that is behind ends its subscriptions by itself.
+    pub(super) async fn await_rights_for_news(&self) {
         let sees_others = |rights: Rights| {
             let is_bank = self.request.viewer.is_some_and(|it| rights.bank_state(it).is_some());
             is_bank || Sight::new(rights, self.request.viewer).is_auditor()
         };
         if self.is_private && self.with_rights(sees_others) {
-            let anew = self.shared.serving(self.request.caller().clone().into());
-            Box::pin(anew.with_current_rights()).await?;
+            let anew = || self.shared.serving(self.request.caller().clone().into());
+            while Box::pin(anew().with_current_rights()).await.is_err() {
+                tokio::time::sleep(RECHECK_AFTER).await;
+            }
         }
-        Ok(())
     }
 
-    async fn sender_of(&self, hash: TxHash) -> Result<Option<Address>> {
-        let sender = |found: FoundTx| match found {
-            FoundTx::Open(open) => Ok(open.tx.sender),
-            FoundTx::Final(block, index) => Ok(block.outcome(index)?.sender),
+    async fn sender_of(&self, hash: TxHash) -> Result<Option<Sent>> {
+        let sent = |found: FoundTx| {
+            let (sender, time_s) = match found {
+                FoundTx::Open(open) => (open.tx.sender, open.tx.timestamp_ms / 1_000),
+                FoundTx::Final(block, at) => (block.outcome(at)?.sender, block.header().timestamp),
+            };
+            Ok(Sent { sender, time_s })
         };
-        self.statuses.find_tx(&self.request, hash, sender).await
-    }
-
-    /// Whether the caller sees a transaction that this node has just named to it.
-    async fn sees_sender_of(&self, hash: TxHash) -> Result<bool> {
-        let sender = self.sender_of(hash).await?;
-        Ok(self.with_sight(|sight| sender.is_some_and(|it| sight.sees(it))))
+        self.statuses.find_tx(&self.request, hash, sent).await
     }
 }
 
@@ -205,7 +217,7 @@ async fn answer_by_rights(
     if !allowed.is_empty() {
         results = table[redaction.source(method)](api.clone(), allowed).await.into_iter();
     }
-    let has_moved = api.edition() != edition;
+    let (has_moved, nulls) = (api.edition() != edition, &Nulls::of(&api));
     let answers = asked.into_iter().zip(rulings).map(|(asked, mut ruling)| {
         let result = (ruling == Some(Ruling::Allowed)).then(|| results.next()).flatten();
         if result.is_some() && has_moved {
@@ -213,10 +225,13 @@ async fn answer_by_rights(
         }
         let api = &api;
         async move {
-            asked.query?;
+            match (asked.query, asked.hash) {
+                (Err(error), Some(_)) => return Err(veiled(error.into())),
+                (query, _) => drop(query?),
+            }
             match (ruling, result) {
                 (Some(Ruling::Allowed), Some(result)) if class == Class::Withdrawal => {
-                    Box::pin(if_own_withdrawal(api, result?)).await
+                    Box::pin(nulls.unless_own_withdrawal(result)).await.map_err(veiled)
                 }
                 (Some(Ruling::Allowed), Some(result)) => {
                     result.map(|it| redaction.apply(it.get()).map_or(it, Encoded::from))
@@ -225,7 +240,7 @@ async fn answer_by_rights(
                     result.inspect(|_| withhold(api, method, &asked.params));
                     Err(Error::Forbidden(why).into())
                 }
-                _ => Box::pin(unknown(api, asked.hash)).await,
+                _ => Box::pin(nulls.give(asked.hash)).await.map_err(veiled),
             }
         }
     });
@@ -236,28 +251,5 @@ async fn answer_by_rights(
 fn withhold(api: &Api, method: &str, call: &Params) {
     if let (POLL, Ok(id)) = (method, filter_id(call)) {
         api.filters.end(id);
-    }
-}
-
-/// A node that cannot rule a hash out gives an error, which must not tell it from another's. So this
-/// looks for one that does not exist.
-async fn unknown(api: &Api, hash: Option<TxHash>) -> Answer<Encoded> {
-    api.sender_of(!hash.unwrap_or_default()).await?;
-    Ok(RawValue::NULL.to_owned().into())
-}
-
-async fn if_own_withdrawal(api: &Api, result: Encoded) -> Answer<Encoded> {
-    #[derive(Deserialize)]
-    #[serde(rename_all = "camelCase")]
-    struct Found {
-        transaction_hash: TxHash,
-    }
-    match serde_json::from_str(result.get()) {
-        Ok(Found { transaction_hash }) if api.sees_sender_of(transaction_hash).await? => Ok(result),
-        _ if api.request.is_stale() => Err(story::unchecked().into()),
-        _ if let Ruling::Forbidden(why) = api.with_sight(|it| it.rule_on_unseen()) => {
-            Err(Error::Forbidden(why).into())
-        }
-        _ => unknown(api, None).await,
     }
 }

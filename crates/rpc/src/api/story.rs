@@ -79,7 +79,13 @@ async fn story(api: Arc<Api>, params: Params) -> Result<Json> {
 async fn withdrawal_status(api: Arc<Api>, params: Params) -> Result<Option<Value>> {
     let is_current = api.head_check.before_read(&api.request).await?;
     let id = (LegKind::Withdrawal, Args::new(&params).required("id")?);
-    let story = api.known_of_leg(id, is_current).await?;
+    let mut story = api.known_of_leg(id, is_current).await?;
+    if let Some(whole) = story.as_ref().filter(|_| api.is_private)
+        && let Some(own) = api.own_asker_in_place_of(whole.hash, id, whole.has_settled()).await?
+    {
+        story = api.story_of_transaction(own).await?;
+        is_current.then_some(()).ok_or_else(unchecked)?;
+    }
     Ok(story.map(|story| {
         let mut reply = json!(story.report.reply(None));
         reply["transactionHash"] = json!(story.hash);

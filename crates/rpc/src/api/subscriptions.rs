@@ -222,7 +222,7 @@ async fn push(
         }
         Subscription::Arrivals(mut watch) => loop {
             let changes = watch.next().await.ok_or_else(too_slow)?;
-            api.await_rights_for_news().await?;
+            api.await_rights_for_news().await;
             for change in changes.iter().filter(|it| it.is_arrival()) {
                 sink.send(json(&change.hash)?).await;
             }

@@ -1,6 +1,7 @@
 //! A private chain, its parties, and their calls.
 
 mod leaks;
+mod nulls;
 mod rights;
 mod tokens;
 mod twins;
@@ -68,9 +69,9 @@ impl Party {
         self.wallet().address
     }
 
+    /// Harrowgate's time starts at 0 here, so every node's own clock is decades ahead.
     fn token(self, life: Duration) -> String {
-        let (key, now_s) = (BulkWallets::dev_key(self as u64), kestrel_net::unix_ms() / 1_000);
-        Token::sign(key, CHAIN_ID, now_s, life).unwrap().to_string()
+        Token::sign(BulkWallets::dev_key(self as u64), CHAIN_ID, 0, life).unwrap().to_string()
     }
 
     fn at(self, node: &Rpc) -> Caller {

@@ -397,7 +397,12 @@ impl Stores {
         self.clock_stopped_at = Some(Instant::now());
     }
 
-    fn clock_ms(&self) -> u64 {
+    /// Moves the time of the blocks on.
+    pub fn skip(&mut self, time: std::time::Duration) {
+        self.now_ms += time.as_millis() as u64;
+    }
+
+    pub fn clock_ms(&self) -> u64 {
         1 + (self.clock_stopped_at.unwrap_or_else(Instant::now) - self.started).as_millis() as u64
     }
 }

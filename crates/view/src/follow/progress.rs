@@ -168,9 +168,16 @@ impl Progress {
     /// The time to show beside the groups' times. It is this machine's, which a node that is behind
     /// still has right, unless that has leapt away from Harrowgate's.
     pub fn unix_ms(&self) -> u64 {
-        let (wall_ms, heard) = (kestrel_net::unix_ms(), self.heard.lock().heartbeat);
-        let theirs_ms = heard.map(|(beat, at)| beat.time_ms + at.elapsed().as_millis() as u64);
-        theirs_ms.filter(|theirs_ms| theirs_ms.abs_diff(wall_ms) > LEAP_MS).unwrap_or(wall_ms)
+        let (wall_ms, theirs_ms) = (kestrel_net::unix_ms(), self.harrowgate_ms());
+        if theirs_ms.abs_diff(wall_ms) > LEAP_MS { theirs_ms } else { wall_ms }
+    }
+
+    /// The time of Harrowgate's last heartbeat, and the time since. Before the first it is this machine's.
+    pub fn harrowgate_ms(&self) -> u64 {
+        let heard = self.heard.lock().heartbeat;
+        heard.map_or_else(kestrel_net::unix_ms, |(beat, at)| {
+            beat.time_ms + at.elapsed().as_millis() as u64
+        })
     }
 
     pub fn lag(&self, now: Instant) -> Duration {

@@ -154,10 +154,20 @@ impl Blocks {
         since: u64,
         check: impl Fn(Place, &Outcome) -> Match<T>,
     ) -> Result<Option<T>> {
+        self.find_in_block(key, since, |_, place, outcome| Ok(check(place, outcome)))
+    }
+
+    /// The same, for a check that needs the outcome's block, or may fail.
+    pub fn find_in_block<T>(
+        &self,
+        key: Key,
+        since: u64,
+        check: impl Fn(&BlockReader, Place, &Outcome) -> Result<Match<T>>,
+    ) -> Result<Option<T>> {
         self.history.find(key, since, reach::current(), |place| {
             let block = self.finalized(&self.view(), place.number)?;
             match place.index < block.summary.outcomes() {
-                true => Ok(check(place, &block.outcome(place.index)?)),
+                true => check(&block, place, &block.outcome(place.index)?),
                 false => Ok(Match::No),
             }
         })

@@ -3,6 +3,8 @@
 //! Many transactions may ask for one ID, and at most one settles it. That one is the leg's
 //! transaction. Until there is one, it is any that may still settle it, and otherwise the latest.
 
+use std::cell::Cell;
+
 use alloy_consensus::Transaction;
 use alloy_primitives::{Address, B256};
 use kestrel_chain::{leg_asked_for, legs_from_logs};
@@ -12,11 +14,23 @@ use kestrel_protocol::{
     result::{Ending, Outcome},
     tx::decode,
 };
-use kestrel_rpc_types::{error::Result, status::Status};
+use kestrel_rpc_types::{
+    error::{Error, Result},
+    status::Status,
+};
 
-use crate::read::{first::First, index::TxIndex, live_block::ending_of, open::OpenTx};
+use crate::read::{
+    block_reader::BlockReader, first::First, horizon::Horizon, index::TxIndex,
+    live_block::ending_of, open::OpenTx,
+};
 
 pub type LegId = (LegKind, B256);
+
+/// Whether a search counts a transaction, by its sender and its time in Unix seconds.
+pub type Among<'a> = &'a dyn Fn(Address, u64) -> bool;
+
+/// A search gives up once it has passed over this many stored transactions that it does not count.
+const MOST_PASSED: u32 = 1_024;
 
 pub fn has_leg(legs: &[Leg], id: LegId) -> bool {
     legs.iter().any(|leg| (leg.kind, leg.id) == id)
@@ -104,9 +118,7 @@ impl TxIndex {
         let recent = (view.oldest_number()..=view.head_number()).filter_map(|n| view.finalized(n));
         let mut made = recent.chain(&view.in_flight).flat_map(|live| &live.block.legs);
         let horizon = view.horizon();
-        let is_live = |hash: &TxHash| {
-            self.open.read(*hash, |open| horizon.report(open).status) != Some(Status::Expired)
-        };
+        let is_live = |hash: &TxHash| self.is_live(&horizon, *hash);
         if let Some(made) = made.find(|made| has_leg(&made.legs, id) && is_live(&made.tx)) {
             return Ok(Some(made.tx));
         }
@@ -114,58 +126,77 @@ impl TxIndex {
         if pending.as_ref().is_some_and(is_live) {
             return Ok(pending);
         }
-        let open = self.open_asker(id, is_live)?.or(pending);
+        let open = self.open_asker(id, &horizon, &|_, _| true)?.or(pending);
         if let Some(hash) = self.settler_of(id)? {
             return Ok(Some(hash));
         }
         // A block that this node lacks may have settled it.
         gap?;
-        open.map_or_else(|| self.last_asker(id), |it| Ok(Some(it)))
+        open.map_or_else(|| self.last_asker(id, &|_, _| true), |it| Ok(Some(it)))
+    }
+
+    /// The transaction that leg `id` would have if no other than these had asked for it, given that none
+    /// of them has made it.
+    pub fn asker_among(&self, id: LegId, among: Among) -> Result<Option<TxHash>> {
+        let open = self.open_asker(id, &self.blocks.horizon(), among)?;
+        open.map_or_else(|| self.last_asker(id, among), |it| Ok(Some(it)))
+    }
+
+    fn is_live(&self, horizon: &Horizon, hash: TxHash) -> bool {
+        self.open.read(hash, |open| horizon.report(open).status) != Some(Status::Expired)
     }
 
     /// The latest transaction in the history that asked for `id`, and did not settle it.
-    fn last_asker(&self, id: LegId) -> Result<Option<TxHash>> {
-        let key = Key::asked(id.0, id.1);
-        let asks = |outcome: &Outcome| self.has_leg_as(id, outcome, false);
-        let last = self.blocks.find_outcome(key, 0, |place, outcome| {
+    fn last_asker(&self, id: LegId, among: Among) -> Result<Option<TxHash>> {
+        let (key, passed) = (Key::asked(id.0, id.1), Cell::new(0));
+        let asks = |block: &BlockReader, outcome: &Outcome| {
+            if among(outcome.sender, block.header().timestamp) {
+                return Ok(self.has_leg_as(id, outcome, false));
+            }
+            passed.update(|count| count + 1);
+            let too_many = || Error::Unavailable("cannot tell: too many have asked for it".into());
+            (passed.get() <= MOST_PASSED).then_some(false).ok_or_else(too_many)
+        };
+        let last = self.blocks.find_in_block(key, 0, |block, place, outcome| {
             let Outcome { hash, sender, ending, .. } = outcome;
             let refusal = ending.refusal().map(|(grounds, _)| (grounds, ending.included_before()));
-            match asks(outcome) {
+            Ok(match asks(block, outcome)? {
                 true => Match::Yes((place.number, *hash, *sender, refusal)),
                 false => Match::No,
-            }
+            })
         })?;
         let Some((number, hash, sender, Some((refused, included_before)))) = last else {
             return Ok(last.map(|(_, hash, ..)| hash));
         };
         // A block lists its refusals last. Before version 3 it kept no order between them and what it
         // includes, but one of the sender's that ran at a nonce which the refusal left free came after it.
-        let reverted = self.blocks.find_outcome(key, number, |place, outcome| {
+        let reverted = self.blocks.find_in_block(key, number, |block, place, outcome| {
             let took_free_nonce = || {
                 outcome.sender == sender
                     && decode(&outcome.raw).is_ok_and(|tx| tx.nonce() >= refused.next_nonce)
             };
             let is_later = outcome.ending.executed().is_some()
                 && included_before.map_or_else(took_free_nonce, |count| place.index >= count);
-            match place.number == number {
-                true if is_later && asks(outcome) => Match::Yes(Some(outcome.hash)),
+            Ok(match place.number == number {
+                true if is_later && asks(block, outcome)? => Match::Yes(Some(outcome.hash)),
                 true => Match::No,
                 false => Match::Yes(None),
-            }
+            })
         })?;
         Ok(reverted.flatten().or(Some(hash)))
     }
 
     /// The open transaction that asks for `id`: the first that may still run, or else the latest.
-    fn open_asker(&self, id: LegId, is_live: impl Fn(&TxHash) -> bool) -> Result<Option<TxHash>> {
+    fn open_asker(&self, id: LegId, horizon: &Horizon, among: Among) -> Result<Option<TxHash>> {
         let candidate = |open: &OpenTx| open.may_have_unlisted_legs().then(|| open.clone());
         let candidates: Vec<_> = self.open.read_all(candidate).flatten().collect();
         let mut askers = Vec::new();
         for open in candidates {
             if has_leg(&open.legs(self.blocks.chain_id), id)
+                && among(open.tx.sender, open.tx.timestamp_ms / 1_000)
                 && matches!(self.first(open.tx.hash)?, Some(First::Open(_)))
             {
-                let is_waiting = open.ending().is_none() && is_live(&open.tx.hash);
+                let is_waiting = open.ending().is_none() && self.is_live(horizon, open.tx.hash);
                 askers.push((open.tx.position, is_waiting, open.tx.hash));
             }
         }

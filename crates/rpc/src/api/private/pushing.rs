@@ -94,7 +94,14 @@ impl Guard {
         }
         if let Query::Statuses { has_hashes: true, .. } = self.query {
             let Ok(Status { hash }) = serde_json::from_str(message.get()) else { return Ok(None) };
-            return Ok(self.api.sees_sender_of(hash).await?.then_some(message));
+            let sent = self.api.sender_of(hash).await?;
+            return self.api.with_sight(|sight| match sight.rule(&Query::Sender(sent)) {
+                Ruling::Allowed => Ok(Some(message)),
+                Ruling::Forbidden(why) if sent.is_some_and(|it| sight.can_have_seen(it)) => {
+                    Err(Error::Forbidden(why))
+                }
+                _ => Ok(None),
+            });
         }
         Ok(Some(self.class.redaction().apply(message.get()).unwrap_or(message)))
     }

@@ -171,7 +171,9 @@ impl Subscriber<'_> {
         self.forward(&watch.drain().ok_or_else(too_slow)?).await?;
         for (&hash, status) in hashes.iter().zip(found) {
             let has_changed = self.listed[&hash].has_changed;
-            if matches!(status, Err(Error::Unavailable(_) | Error::Busy(_))) {
+            // On a private chain, an end would show that the history has this hash.
+            let is_hidden = self.api.is_private && matches!(status, Err(Error::History(_)));
+            if is_hidden || matches!(status, Err(Error::Unavailable(_) | Error::Busy(_))) {
                 self.unfound.push(hash);
             } else if let Some(status) =
                 status?.filter(|it| it.status.stage().is_definite() || !has_changed)
@@ -183,7 +185,7 @@ impl Subscriber<'_> {
     }
 
     async fn forward(&mut self, changes: &[Change]) -> Result<()> {
-        self.api.await_rights_for_news().await?;
+        self.api.await_rights_for_news().await;
         for changes in changes.chunks(AUTHENTICATED) {
             let is_open = |change: &&Change| !change.status.stage().is_final();
             let open = Vec::from_iter(changes.iter().filter(is_open).map(|it| it.hash));

@@ -303,6 +303,18 @@ async fn a_right_that_awaits_renewal_gets_no_null_for_a_payment_that_it_would_se
         }
     }
     assert_eq!(told(Other, status, payment.hash).await, Ok(Value::Null));
+    for viewer in [Bank, Auditor] {
+        let watched = json!(["transactionStatus", { "hashes": [payment.hash] }]);
+        let subscribed =
+            viewer.at(&chain.rpc).on_socket().await.subscribe("kestrel", watched).await;
+        assert_eq!(reason(subscribed.map(|_| Value::Null)), "forbidden");
+    }
+    for (viewer, block, why) in
+        [(Auditor, "0x1", "forbidden"), (Auditor, "latest", "ok"), (Bank, "0x1", "ok")]
+    {
+        let read = viewer.at(&chain.rpc).call("eth_getBlockByNumber", json!([block, false])).await;
+        assert_eq!(reason(read), why);
+    }
 
     chain.grant(&[Right::of(Kind::Bank, Bank.address())], 1).await;
     assert_eq!(told(Bank, status, payment.hash).await, Err("forbidden".into()));
@@ -394,4 +406,52 @@ async fn a_banks_feed_has_the_transfers_of_the_wallets_that_it_has_now() {
     chain.commit([payer.pay(5, other.address, 8)]).await;
     chain.grant(&[Right::of(Kind::Bank, Bank.address())], 0).await;
     assert_eq!(feed(Bank, Bank, Value::Null).await.unwrap(), "3478");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn while_rights_have_lapsed_the_node_says_so_and_a_wallet_can_pay_only_an_officers_gas() {
+    let (chain, _) = restored_with(Me).await;
+    let problem = || chain.rpc.detail("rightsProblem").as_str().unwrap_or_default().to_owned();
+    let sent = async |party: Party, tx| reason(party.at(&chain.rpc).send(&tx).await);
+    let gift = |party: Party| party.wallet().pay(chain.nonce(party), Officer.address(), 1);
+    until(async || problem().contains("kestrel access renew")).await;
+    for party in [Me, Other, Bank] {
+        assert_ne!(chain.pay(party).await, "ok");
+        assert_eq!(sent(party, gift(party)).await, "ok", "{party:?}");
+    }
+    assert_ne!(sent(Third, Third.calls(0, Officer.address(), b"text".into())).await, "ok");
+    chain.commit([]).await;
+    assert!(chain.act(Bank, suspension(Me, true)).await);
+    assert_eq!(sent(Me, gift(Me)).await, "wallet_suspended");
+    assert!(chain.act(Officer, revokeCall { rights: vec![Right::UNREGISTERED] }).await);
+    assert_eq!(sent(Other, gift(Other)).await, "not_registered");
+
+    let listed = Officer.at(&chain.rpc).call("kestrel_getRights", json!([])).await.unwrap();
+    let listed: Vec<kestrel_access::Listed> = serde_json::from_value(listed).unwrap();
+    let lapsed = Vec::from_iter(listed.iter().filter(|it| it.has_lapsed).map(|it| it.right));
+    chain.grant(&lapsed, 1).await;
+    assert!(chain.act(Rival, rejoinCall { recovery: 1 }).await);
+    until(async || problem().contains("kestrel access rejoin")).await;
+    assert!(chain.act(Bank, rejoinCall { recovery: 1 }).await);
+    until(async || problem().is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_banks_subscription_waits_while_harrowgate_and_another_rpc_node_are_away() {
+    let chain = Chain::start().await;
+    assert!(chain.act(Bank, Me.consents(Bank, 0, 0)).await);
+    chain.world.launch("rpc-2").await.ready().await.stop().await;
+    let bank = Bank.at(&chain.rpc).on_socket().await;
+    let statuses = json!(["transactionStatus", { "senders": [Me.address()] }]);
+    let mut pushes = bank.subscribe("kestrel", statuses).await.unwrap();
+
+    chain.world.stores().ledger_is_down = true;
+    let payment = Me.wallet().pay(0, Payer.address(), 1);
+    chain.world.stores().append(payment.clone());
+    // Each of these fails after as long as the subscription's own check takes.
+    for _ in 0..2 {
+        assert_eq!(reason(bank.balance(Me).await), "behind");
+    }
+    chain.world.stores().ledger_is_down = false;
+    assert_eq!(next(&mut pushes).await.unwrap()["hash"], json!(payment.hash));
 }

@@ -6,11 +6,11 @@ use super::*;
 async fn a_missing_expired_or_foreign_token_gets_401_and_the_port_has_no_metrics() {
     let (chain, http) = (Chain::start().await, reqwest::Client::new());
     let front = chain.world.front("front-1", 1).await;
-    let (key, now_s) = (BulkWallets::dev_key(Me as u64), kestrel_net::unix_ms() / 1_000);
+    let (key, own_clock_s) = (BulkWallets::dev_key(Me as u64), kestrel_net::unix_ms() / 1_000);
     let made = |chain_id, issued_s| {
         Token::sign(key, chain_id, issued_s, Duration::from_secs(3_600)).unwrap().to_string()
     };
-    let good = made(CHAIN_ID, now_s);
+    let good = made(CHAIN_ID, 0);
     let unsigned = format!("0x{}{}", "00".repeat(65), &good[132..]);
     for node in [&chain.rpc, &front] {
         let status = async |post: reqwest::RequestBuilder, methods: &[&str]| {
@@ -27,8 +27,9 @@ async fn a_missing_expired_or_foreign_token_gets_401_and_the_port_has_no_metrics
         assert_eq!(status(post(), head).await, 401);
         assert_eq!(status(post().query(&[("token", &good)]), head).await, 401);
         for bad in [
-            made(CHAIN_ID + 1, now_s),
-            made(CHAIN_ID, now_s - 3_601),
+            made(CHAIN_ID + 1, 0),
+            made(CHAIN_ID, own_clock_s),
+            Me.token(Duration::ZERO),
             unsigned.clone(),
             "0xzz".into(),
         ] {
@@ -53,7 +54,8 @@ async fn a_missing_expired_or_foreign_token_gets_401_and_the_port_has_no_metrics
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_socket_closes_when_its_token_expires() {
     let chain = Chain::start().await;
-    let brief = Caller { token: Me.token(Duration::from_secs(3)), ..Me.at(&chain.rpc) };
+    let life = Duration::from_secs(chain.world.stores().clock_ms() / 1_000 + 3);
+    let brief = Caller { token: Me.token(life), ..Me.at(&chain.rpc) };
     let brief = brief.on_socket().await;
     let mut heads = brief.subscribe("eth", json!(["newHeads"])).await.unwrap();
     assert_eq!(next(&mut heads).await, None);
