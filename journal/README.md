@@ -265,6 +265,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | [wallet-index](wallet-index.md) | Keep whole rows of each wallet's transactions and transfers on the node's own disk, in order from block 1. |  |
 | [wallets-beside-large-blocks](wallets-beside-large-blocks.md) | Blocks at `/wallet` list nothing, and at the plain URL the call for an open transaction waits. |  |
 | [what-a-send-promises](what-a-send-promises.md) | Every error of a send but "in doubt" means "not accepted". | How a node knows: [first-outcomes](first-outcomes.md). Two answers: [repeated-sends](repeated-sends.md) |
+| [when-a-private-chain-says-null](when-a-private-chain-says-null.md) | A `null` must neither take back what its caller has seen, nor tell a hidden transaction from an unknown one. |  |
 
 ### Operating
 
@@ -399,6 +400,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A move of the archive that missed one host went unseen](bugs/a-move-of-the-archive-missed-a-host.md)
 - [A move of the archive that misses every rpc node goes unseen](bugs/a-move-of-the-archive-missed-the-rpc-nodes.md)
 - [A participant's old key came back, and nobody had been warned](bugs/a-participants-old-key-came-back.md)
+- [A private chain could stay shut for good after a restore, and `status` passed](bugs/a-private-chain-stayed-shut-after-a-restore.md)
 - [A reclaimed token was acknowledged before the archive had it](bugs/a-reclaimed-token-was-answered-before-its-upload.md)
 - [A recovery without the archive stopped no old hosts](bugs/a-recovery-without-the-archive-stopped-nobody.md) (overturned by: [the lease](a-lease-from-the-archive.md), which replaces this guard)
 - [A restore's plan took rejected commits for blocks](bugs/a-rejected-commit-counted-as-a-block.md)
@@ -508,6 +510,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A ledger replica overflowed its stack in an unoptimised build](bugs/a-ledger-overflowed-its-stack-in-an-unoptimised-build.md)
 - [A log booted behind Harrowgate](bugs/a-log-booted-behind-harrowgate.md)
 - [Rejoining raised the mark past the disk](bugs/a-mark-past-the-disk.md)
+- [A merged run could fill a ledger replica's disk](bugs/a-merge-could-fill-a-followers-disk.md)
 - [A narrow connection stalled the log again and again](bugs/a-narrow-connection-stalled-the-log-again-and-again.md)
 - [A new leader forgot that the other group had run](bugs/a-new-leader-forgot-the-other-group.md)
 - [A refilled leader could miss a loss from old disks](bugs/a-refilled-leader-missed-a-loss.md)
@@ -601,6 +604,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [Calls that a store never answered outlasted the lease](bugs/lost-calls-outlasted-the-lease.md)
 - [`status` passed while missing segments waited to be mended](bugs/missing-segments-were-mended-in-silence.md)
 - [With no archive, a new node could not say that a hash is unknown](bugs/no-archive-no-unknown-hash.md)
+- [One status unpacked 128 outcomes of any size](bugs/one-status-unpacked-128-outcomes-of-any-size.md)
 - [One stray write made an empty folder the archive](bugs/one-stray-write-seeded-an-empty-archive.md) (overturned by: [an ID for each store](an-id-for-each-store.md), which replaces its rule for what counts as a store)
 - [Reads of old rows hung a restored ledger](bugs/reads-of-old-rows-hung-a-restored-ledger.md)
 - [`kestrel status` forgot its problems in a stall](bugs/status-forgot-its-problems-in-a-stall.md)
@@ -631,6 +635,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [`blocks_lost` named a block that committed](bugs/blocks-lost-named-a-block-that-committed.md)
 - [Denied legs filled blocks that nobody paid for](bugs/denied-legs-filled-blocks.md)
 - [Wallets that pay nothing timed out heavy calls, and gave new wallets a price floor](bugs/free-refusals-crowd-out-new-wallets.md)
+- [Free wallets timed out the heavy call of a wallet that had paid](bugs/free-wallets-timed-out-a-wallet-that-had-paid.md)
 - [Honest builders proved part of a backlog twice](bugs/honest-builders-proved-a-backlog-twice.md)
 - [Long calls that paid timed out short ones](bugs/long-calls-that-paid-timed-out-short-ones.md)
 - [Lost results waited for a verifier](bugs/lost-results-waited-for-a-verifier.md)
@@ -678,6 +683,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A lag took back the result of a transaction that had waited](bugs/a-lag-took-back-a-result.md)
 - [A lapse of rights spent a `Payer`'s IDs](bugs/a-lapse-of-rights-spent-a-payers-ids.md)
 - [A bank whose right had lapsed was told that final payments do not exist](bugs/a-lapsed-right-was-told-null.md)
+- [After a restore, a bank's subscription to hashes dropped final outcomes in silence](bugs/a-lapsed-rights-subscription-was-silent.md)
 - [A later send of a batch changed why an earlier one was rejected](bugs/a-later-send-changed-an-earlier-rejection.md)
 - [An outage of the log ended a new subscription](bugs/a-log-outage-ended-a-subscription.md)
 - [A long batch reordered its senders](bugs/a-long-batch-reordered-senders.md)
@@ -697,12 +703,14 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A reboot left viem's watcher with a gap](bugs/a-reboot-left-a-watcher-with-a-gap.md)
 - [A node that was refilling its history dropped its checkpoint](bugs/a-refilling-node-dropped-its-checkpoint.md)
 - [A rejection outlasted its wallet's patience](bugs/a-rejection-outlasted-its-wallet.md)
+- [A bank was told that a released wallet's payment did not exist](bugs/a-released-wallets-payment-turned-null.md)
 - [A resend was in doubt at every front](bugs/a-resend-was-in-doubt-at-every-front.md)
 - [A revived token activated a protocol version](bugs/a-revived-token-activated-a-version.md)
 - [A rise of the price left a payment unknown for good](bugs/a-rise-of-the-price-left-a-payment-unknown.md)
 - [A scan unpacked 1,024 outcomes of any size](bugs/a-scan-unpacked-a-thousand-outcomes-of-any-size.md)
 - [After an overload, a send in order was told that it was early](bugs/a-send-in-order-was-called-early.md)
 - [A send ran after its resend was turned away](bugs/a-send-ran-after-it-was-turned-away.md)
+- [A withdrawal's ID turned `null` when another wallet asked for it](bugs/a-shared-withdrawal-id-turned-null.md)
 - [A slow clock spent a `Payer`'s IDs](bugs/a-slow-clock-spent-a-payers-ids.md)
 - [A WebSocket hid a stale pending read](bugs/a-socket-hid-a-stale-pending-read.md)
 - [A sole send was called a repeat](bugs/a-sole-send-was-called-a-repeat.md)
@@ -710,18 +718,21 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A node called a payment open in a block that it had named](bugs/a-status-behind-a-named-head.md)
 - [A step's refund was only its frame's](bugs/a-steps-refund-was-its-frames.md)
 - [A story named a refused leg's amount and bank](bugs/a-story-named-a-refused-legs-terms.md)
+- [With the archive away, a stranger could tell an old payment from an unknown one](bugs/a-stranger-told-an-old-payment-from-an-unknown-one.md)
 - [A stranger's heavy calls failed Hardhat Ignition's simulation](bugs/a-strangers-heavy-calls-failed-deployments.md)
 - [A test of resends raced the log](bugs/a-test-of-resends-raced-the-log.md)
 - [A trace lacked a delegation's refund](bugs/a-trace-lacked-a-delegations-refund.md)
 - [A `kestrelWallet` left the ID out](bugs/a-wallet-left-the-id-out.md)
 - [A watcher lost its filter in a rolling restart](bugs/a-watcher-lost-its-filter-in-a-rolling-restart.md)
 - [A watcher that began in an outage missed events](bugs/a-watcher-that-began-in-an-outage-missed-events.md)
+- [A node with a wrong clock refused true tokens, and honoured expired ones](bugs/a-wrong-clock-refused-true-tokens.md)
 - [A node that raised an alarm died of SIGPIPE](bugs/an-alarmed-node-died-of-sigpipe.md)
 - [An election ended an edit after its `closesBy`](bugs/an-election-ended-an-edit-late.md)
 - [A call of a contract that a factory was about to make was estimated as a payment](bugs/an-estimate-for-a-factorys-contract.md)
 - [An estimate answered for a type that the chain does not take](bugs/an-estimate-for-an-unknown-type.md)
 - [A block that was lost before its seal was reordered](bugs/an-open-block-was-reordered.md) (overturned by: In part: [an-order-that-did-not-fit](bugs/an-order-that-did-not-fit.md) and [lost-results-waited-for-a-verifier](bugs/lost-results-waited-for-a-verifier.md))
 - [A kept order bound the blocks before it](bugs/an-order-bound-blocks-before-it.md)
+- [An outage of Harrowgate ended a bank's subscription](bugs/an-outage-ended-a-banks-subscription.md)
 - [An undone head was named beside a send](bugs/an-undone-head-beside-a-send.md)
 - [The pending state left out another sender's deferred payment](bugs/another-senders-deferred-payment.md)
 - [Payments that a Python wallet built had no ID](bugs/built-payments-had-no-id.md)
@@ -733,6 +744,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A power cut lost filters](bugs/filters-and-power-cuts.md)
 - [Saved filters repeated logs on an old disk, and skipped them after a hang-up](bugs/filters-on-old-disks.md)
 - [Log filters skipped events](bugs/filters-that-skipped-logs.md)
+- [With a slow disk, `openTransactions` counted final transactions](bugs/final-transactions-counted-as-open.md)
 - [`firstNonce` passed a copy with half a payment](bugs/first-nonce-passed-half-a-payment.md)
 - [New subscriptions waited for others' reads of the archive](bugs/first-statuses-waited-for-the-archive.md)
 - [Forked workers took each other's replies](bugs/forked-workers-took-each-others-replies.md)
@@ -854,6 +866,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A log leader that could not reach Harrowgate kept the old backlog limit](bugs/a-cut-off-leader-kept-the-old-backlog.md)
 - [A flood of simulations at a front ended others' subscriptions](bugs/a-flood-at-a-front-ended-subscriptions.md)
 - [A gate kept itself shedding after a lost site](bugs/a-gate-kept-itself-shedding-after-a-lost-site.md)
+- [A node's own pause failed an upload that it was reading](bugs/a-nodes-own-pause-failed-an-upload.md)
 - [An error that quoted a long string took fifty times its size](bugs/a-quoted-string-filled-memory.md)
 - [A rejected resend stopped its client's line](bugs/a-rejected-resend-stopped-its-clients-line.md)
 - [A replica's memory grew at a steady load](bugs/a-replicas-memory-grew.md)
@@ -875,6 +888,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [Half-sent calls could fill a node's memory](bugs/half-sent-calls-filled-memory.md)
 - [A client that hung up stopped everybody's sends](bugs/hang-up-frees-permits.md)
 - [HAProxy cut the held calls of every drain](bugs/haproxy-cut-the-held-calls-of-every-drain.md)
+- [Heavy reads lowered the priority of an rpc node's own threads](bugs/heavy-reads-lowered-the-nodes-own-threads.md)
 - [Hoarding banks locked the others out](bugs/hoarders-leave-no-room.md)
 - [HTTP/2 refused headers that HTTP/1.1 took](bugs/http2-headers.md)
 - [Idle connections kept their buffers](bugs/idle-connections-kept-their-buffers.md)
@@ -893,6 +907,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [Traced calls and archived blocks filled an rpc node's memory](bugs/reads-that-filled-the-memory.md)
 - [Resends of busy senders never drained](bugs/resends-of-busy-senders-never-drained.md)
 - [Senders with no coin filled memory during an outage](bugs/senders-with-no-coin.md)
+- [Two addresses that simulated at an old block locked others out of `eth_call`](bugs/simulations-at-an-old-block-locked-others-out.md)
 - [Unread replies had no bound](bugs/slow-reader-fills-memory.md)
 - [A slow subscriber was closed as if it read nothing](bugs/slow-subscriber-is-dropped.md)
 - [Silent connections could use up a node's descriptors](bugs/strangers-at-the-node-port.md)

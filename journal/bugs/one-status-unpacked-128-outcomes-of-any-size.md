@@ -10,6 +10,7 @@
 
 **Fix.** From protocol version 7 a chunk also ends once it has 1 MiB. A block with such a chunk gives each chunk's first index in a field that was always zero. Any other block has the same bytes as before, so nodes of two releases still share the archive's objects.
 A decoder that streams would also have covered old blocks, but would still have read and checked the whole chunk for each outcome.
+The same six clients then made the node grow by 12 MiB.
 
 **Test.** `one_of_many_large_outcomes_is_read_without_the_others`, and `a_block_with_no_long_chunk_has_the_same_bytes_in_every_version`.
 

@@ -1,6 +1,6 @@
 # Two addresses that simulated at an old block locked others out of `eth_call`
 
-- **Topic:** Execution and state
+- **Topic:** Admission and load
 
 **Found by** a model that tested execution and state from outside.
 
@@ -12,6 +12,8 @@
 
 We weighed three other ways by reading. To keep the whole sparse copy would hold nearly all of the state for one request. To copy each shard on its second write would do so too. A limit on a worker's time would free the workers, but fail the simulation.
 No new limit was needed, since the blocks in memory bound what can be taken back, and one request now takes each leaf back twice at most.
+
+The finder's simulation took 5.7 s of CPU in a release build before, and 22 of 23 calls failed. In a test build afterwards it took 1.0 s, and no call failed. Each is one run, on three cores of a busy machine.
 
 **Test.** `a_line_of_drafts_on_an_old_version_takes_each_later_write_back_twice_at_most` counts the leaves. `drafts_on_drafts_keep_their_roots_while_the_shards_change_under_them` checks the roots against alloy's trie, and `proofs_of_an_old_version_take_each_later_write_back_once` the proofs.
 
