@@ -132,7 +132,8 @@ impl Ledger {
 
     pub(super) fn amend(&mut self, new: &NewParams, tables: &mut dyn Tables) -> Outcome {
         let (params, timer, deadlines) = self.amended(new)?;
-        let edition = self.open_edition()?;
+        let soonest = self.next_block() + self.blocks_until_workable(deadlines, &params);
+        let edition = self.schedule.open(soonest, self.wallets_per_block())?;
         edition.params = params.into();
         let first_block = edition.first_block;
         self.store_hold_timer(timer, tables);

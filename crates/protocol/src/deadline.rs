@@ -108,21 +108,28 @@ pub struct Deadlines {
     /// A block spares nothing if its first record is from this time or later.
     #[serde(default)]
     pub spared_until_ms: Option<u64>,
+    /// The grace that is enough for a late block, if it then refuses none of its own transactions.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub least_grace_ms: Option<u64>,
 }
 
 impl Deadlines {
-    /// As they hold for a block whose first record has this timestamp.
-    pub fn for_block_from(self, first_ms: u64) -> Self {
-        let spared = self.spared.filter(|_| self.spared_until_ms.is_none_or(|ms| first_ms < ms));
-        Self { spared, ..self }
-    }
-
-    /// The cut-off of a block with this end, which opens when Harrowgate's clock reads `now_ms`.
-    pub fn cutoff(&self, end_ms: u64, now_ms: u64) -> Cutoff {
+    /// The cut-off of a block with this first timestamp and this end, which opens when Harrowgate's clock
+    /// reads `now_ms`.
+    pub fn cutoff(&self, first_ms: u64, end_ms: u64, now_ms: u64) -> Cutoff {
         let step_ms = (self.grace_ms / STEPS_IN_GRACE).max(1);
         let sealed_ms = end_ms.max(now_ms - now_ms % step_ms);
         let due_ms = sealed_ms.saturating_add(self.proof_ms + self.grace_ms).max(now_ms);
-        Cutoff { before_ms: self.limit.mark_at(due_ms), spared: self.spared }
+        let usual_ms = self.limit.mark_at(due_ms);
+        let has_time = |grace_ms: u64| {
+            let due_ms = end_ms.max(now_ms).saturating_add(self.proof_ms + grace_ms);
+            first_ms >= self.limit.mark_at(due_ms)
+        };
+        let keeps_all = self.least_grace_ms.is_some_and(has_time);
+        Cutoff {
+            before_ms: if keeps_all { usual_ms.min(first_ms) } else { usual_ms },
+            spared: self.spared.filter(|_| self.spared_until_ms.is_none_or(|ms| first_ms < ms)),
+        }
     }
 
     /// Whether a transaction can never run, if it has no outcome at this heartbeat's head. The

@@ -168,6 +168,11 @@ pub enum Fork {
     /// In each line for heavy work, senders that have never paid alternate with those that have. Before,
     /// all stood in the order of their arrival.
     NewSendersAlternate,
+    /// A block that opens late gives up most of its grace if it then refuses none of its own transactions. Before, a
+    /// stall of the builders or a freeze expired payments that had time.
+    LateBlocksKeepTheirStart,
+    /// Proofs that need a longer limit start once that holds. Before, they started at once.
+    ProofsAwaitTheirLimit,
 }
 
 impl Fork {
@@ -235,6 +240,7 @@ impl Fork {
             Self::Grants => 7,
             Self::LossSparesClosedBlocks => 7,
             Self::EditsAwaitTheApprover => 7,
+            Self::LateBlocksKeepTheirStart | Self::ProofsAwaitTheirLimit => 7,
         }
     }
 }

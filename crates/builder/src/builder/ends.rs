@@ -87,7 +87,7 @@ impl Ends {
 
     /// What Harrowgate should name for a block with this first timestamp and this end.
     pub fn cutoff(&self, first_ms: u64, end_ms: u64) -> Option<Cutoff> {
-        Some(self.deadlines?.for_block_from(first_ms).cutoff(end_ms, self.ledger_ms))
+        Some(self.deadlines?.cutoff(first_ms, end_ms, self.ledger_ms))
     }
 }
 

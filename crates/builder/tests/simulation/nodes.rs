@@ -62,7 +62,7 @@ impl Costs {
     /// For what `chain` has executed since it was at `from`.
     pub fn since(self, from: Position, chain: &Chain) -> u64 {
         let (from, ledger) = (from.max(chain.head().end()), chain.ledger());
-        let cutoff_ms = ledger.deadlines.map_or(0, |it| it.cutoff(0, ledger.time_ms).before_ms);
+        let cutoff_ms = ledger.deadlines.map_or(0, |it| it.cutoff(0, 0, ledger.time_ms).before_ms);
         let count = chain.executed_to().0.saturating_sub(from.0) as usize;
         let txs = chain.steps_from(from).take(count).filter_map(Step::tx);
         txs.map(|tx| if tx.timestamp_ms < cutoff_ms { self.expiry_ms } else { self.payment_ms })

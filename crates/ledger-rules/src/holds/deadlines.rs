@@ -36,16 +36,27 @@ pub(crate) struct DeadlineState {
     recent_misses: u32,
     misses: u64,
     spared: Option<Spared>,
-    /// Where the last miss began. The blocks before that were late in the same stall, if they miss too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    missed_from: Option<u64>,
+    last_miss: Option<Miss>,
     /// Spared transactions may wait for their turns and their earlier nonces until this time. Only the
-    /// last fields of a row can be left out, so `missed_from` is set whenever this is.
+    /// last fields of a row can be left out, so `last_miss` is set whenever this is.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     spared_until_ms: Option<u64>,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Miss {
+    /// Where it began. The blocks before that were late in the same stall, if they miss too.
+    from: u64,
+    /// Whether one of the recent misses was of a block that had ended. An open one can miss with no payment late.
+    has_ended: bool,
+}
+
 impl DeadlineState {
+    fn has_lost_ended_block(&self) -> bool {
+        self.recent_misses > 0 && self.last_miss.is_some_and(|it| it.has_ended)
+    }
+
     pub fn of_genesis(within_ms: u64) -> Self {
         let limit = Limit { within_ms: Some(within_ms), ..Limit::default() };
         Self { limit, is_in_force: true, ..Self::default() }
@@ -62,6 +73,8 @@ impl Ledger {
         let state = self.deadlines?;
         let params = &self.schedule.at(self.next_block()).params;
         let is_slow = state.recent_misses >= MISSES_FOR_WHOLE_SLACK;
+        // Followers must then execute all that was in flight again, and a block with little grace would miss too.
+        let has_backlog = state.has_lost_ended_block();
         Some(Deadlines {
             limit: state.limit,
             mark_ms: self.mark_ms(),
@@ -71,7 +84,24 @@ impl Ledger {
             misses: state.misses,
             left_ms: self.time_to_miss_ms(),
             spared_until_ms: state.spared_until_ms,
+            least_grace_ms: (self.has(Fork::LateBlocksKeepTheirStart) && !is_slow && !has_backlog)
+                .then_some(params.block_interval_ms / 2),
         })
+    }
+
+    /// How many blocks `params` must wait, since the limit that is being replaced is too short for their proofs.
+    pub(crate) fn blocks_until_workable(
+        &self,
+        state: Option<DeadlineState>,
+        params: &Params,
+    ) -> u64 {
+        let is_too_short = |it: &ShorterLimit| {
+            it.until_ms > self.now_ms
+                && UnworkableLimit::check(it.within_ms, params.timing()).is_err()
+        };
+        let shorter = state.and_then(|it| it.limit.shorter).filter(is_too_short);
+        (shorter.filter(|_| self.has(Fork::ProofsAwaitTheirLimit)))
+            .map_or(0, |it| (it.until_ms - self.now_ms).div_ceil(params.block_interval_ms) + 1)
     }
 
     fn time_to_miss_ms(&self) -> Option<u64> {
@@ -98,7 +128,7 @@ impl Ledger {
     /// A chain that has turned deadlines off goes on naming its last mark, so that nothing which was
     /// called expired can run.
     pub(super) fn cutoff_for(&self, first_ms: u64, end_ms: u64) -> Option<Cutoff> {
-        Some(self.deadlines()?.for_block_from(first_ms).cutoff(end_ms, self.now_ms))
+        Some(self.deadlines()?.cutoff(first_ms, end_ms, self.now_ms))
     }
 
     /// Where a loss at `index` must start. While the mark moves, the block needs a new cut-off.
@@ -117,8 +147,10 @@ impl Ledger {
         let mark_ms = self.mark_ms().unwrap_or(0);
         let late = self.blocks_in_flight().find(|it| it.age_ms.is_some_and(|ms| ms < mark_ms));
         let Some(late) = late else { return };
+        let has_ended = late.has_ended || state.has_lost_ended_block();
+        let miss = Miss { from: late.first_entry, has_ended };
         let is_new_stall = match self.has(Fork::OneMissPerStall) {
-            true => state.missed_from.replace(late.first_entry) <= Some(late.first_entry),
+            true => state.last_miss.replace(miss).is_none_or(|last| last.from <= miss.from),
             false => !self.awaits_lost_order(),
         };
         if is_new_stall {

@@ -1,7 +1,8 @@
 //! What each hiccup expires, with the reference deployment's 2 s blocks and 15 s proofs.
 
 use kestrel_chain::testing::Then;
-use kestrel_protocol::ledger::Verdict;
+use kestrel_ledger::rules::NewParams;
+use kestrel_protocol::{Amendment, Params, VERSION, ledger::Verdict, parameter::Parameter};
 
 use super::*;
 
@@ -18,7 +19,11 @@ struct Payers {
 
 impl Payers {
     fn within(within_ms: u64) -> Self {
-        let (proof_ms, interval_ms) = ((USUAL_PROOF_MS, USUAL_PROOF_MS), INTERVAL_MS);
+        Self::with_proofs(USUAL_PROOF_MS, within_ms)
+    }
+
+    fn with_proofs(proof_ms: u64, within_ms: u64) -> Self {
+        let (proof_ms, interval_ms) = ((proof_ms, proof_ms), INTERVAL_MS);
         let shape =
             Shape { proof_ms, interval_ms, hold_ms: 60_000, wallets: 500, ..shape(2, PROVERS) };
         let mut world = World::new(1, shape);
@@ -191,6 +196,64 @@ fn a_freeze_expires_nothing_once_the_slack_is_one_and_a_half_proofs() {
         );
         assert_eq!(payers.expired(&in_flight) == 0, is_free);
         assert_eq!((payers.expired(&later), payers.misses()), (0, 0));
+    }
+}
+
+#[test]
+fn a_freeze_just_before_the_commit_expires_nothing_however_the_cut_offs_steps_fall() {
+    for blocks in 0..8 {
+        let mut payers = Payers::within(40_000);
+        let id = lasting_allocation(&mut payers.world, 1);
+        payers.pay_for(20_000 + blocks * 3 * INTERVAL_MS);
+        let leg = payers.send(|wallet| wallet.withdraw(0, B256::ZERO, id, BANKS[0], 1));
+        let number = payers.world.promises.truth().tip().header.number;
+        while payers.world.ledger.machine.record().number < number {
+            payers.pay_for(GAP_MS);
+        }
+        payers.pay_for(INTERVAL_MS - 2 * GAP_MS);
+        payers.world.set_frozen(payers.world.bank(BANKS[0]), true);
+        payers.pay_for(4_000);
+        payers.world.drain();
+        assert!(outcome(&payers.world, &leg).is_err());
+        assert_eq!((payers.expired(&payers.sent), payers.misses()), (0, 0), "{blocks}");
+    }
+}
+
+#[test]
+fn a_stall_of_the_builders_expires_nothing_until_it_is_within_an_interval_of_the_slack() {
+    for (proof_ms, within_ms) in [(USUAL_PROOF_MS, 40_000), (5_000, 20_000)] {
+        for phase_ms in (0..INTERVAL_MS).step_by(GAP_MS as usize) {
+            let (mut payers, builders) =
+                (Payers::with_proofs(proof_ms, within_ms), ["builder-0", "builder-1"]);
+            payers.pay_for(20_000 + phase_ms);
+            builders.into_iter().for_each(|name| kill(&mut payers.world, name));
+            payers.pay_for(within_ms - proof_ms - 2 * INTERVAL_MS);
+            builders.into_iter().for_each(|name| restart(&mut payers.world, name));
+            payers.pay_for(4_000);
+            payers.world.drain();
+            assert_eq!(payers.expired(&payers.sent), 0, "{within_ms} ms, at {phase_ms}");
+        }
+    }
+}
+
+#[test]
+fn one_amendment_that_lengthens_the_proofs_and_the_limit_expires_nothing() {
+    for phase_ms in (0..INTERVAL_MS).step_by(GAP_MS as usize) {
+        let mut payers = Payers::with_proofs(5_000, 10_000);
+        payers.pay_for(10_000 + phase_ms);
+        let world = &mut payers.world;
+        let proofs = [Parameter::ShortestProofMs, Parameter::LongestProofMs];
+        let values = proofs.map(|it| (it, USUAL_PROOF_MS)).into();
+        let new = NewParams { values, settle_within_ms: Some(40_000), ..NewParams::default() };
+        let done = world.write(Party::Operator, Action::Amend(new.into()));
+        let Some(Done::Amended { first_block }) = done else { panic!("{done:?}") };
+        let proof_ms = (USUAL_PROOF_MS, USUAL_PROOF_MS);
+        let params = Params { proof_ms, ..Params::clone(&world.params) };
+        world.promises.list.amendments.insert(first_block, Amendment::new(VERSION, params));
+        world.promises.list.deadlines.set_limit(40_000, world.ledger.machine.heartbeat().time_ms);
+        payers.pay_for(12_000);
+        payers.world.drain();
+        assert_eq!((payers.expired(&payers.sent), payers.misses()), (0, 0), "at {phase_ms}");
     }
 }
 

@@ -61,7 +61,7 @@ impl Ledger {
         state.spared = Some(spared.unwrap_or(Spared { end: Position(0), before_ms: 0 }));
         state.limit.least_mark_ms = state.limit.least_mark_ms.max(now_ms);
         state.spared_until_ms = Some(now_ms.saturating_add(self.params().longest_wait_ms()));
-        state.missed_from.get_or_insert(0);
+        state.last_miss.get_or_insert_default();
         self.store_deadlines(state, tables);
     }
 
