@@ -91,7 +91,11 @@ impl Inputs {
         let (feed, (judged, fate)) = (net.ledger_feed(from, params), watch::channel(fate));
         let checks = (witness.clone(), watchdog.log_gate(), Keeper::spawn(node));
         let heard = Heard::serve(&node.net);
-        tokio::spawn(pass_on_updates(feed, checks, guard, judged, heard.clone(), updates));
+        let passing = pass_on_updates(feed, checks, guard, judged, heard.clone(), updates);
+        let checking = (heard.clone(), net.clone());
+        tokio::spawn(async move {
+            tokio::select! { () = passing => {}, never = checking.0.check_feed(&checking.1) => never }
+        });
 
         let ((to_upgrade, last), (done, upgraded)) = (oneshot::channel(), mpsc::channel(1));
         let node = node.clone();

@@ -9,7 +9,7 @@ use std::{
 use kestrel_net::Net;
 use kestrel_protocol::{
     Role, call,
-    ledger::{Heartbeat, Recovery},
+    ledger::{GetHead, Heartbeat, Recovery},
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -27,14 +27,24 @@ pub const RECOVERED: u64 = u64::MAX;
 pub struct GetHeardHead(pub Recovery);
 call!(GetHeardHead => u64, "/node/GetHeardHead", &[Role::Rpc]);
 
-/// The last heartbeat, and when that came.
+/// A node asks for the head this often, while its last heartbeat looks older than this.
+const ASKING_GAP: Duration = Duration::from_secs(1);
+/// An answer counts for this long, so that a node which lacks the last block before an outage is not behind for all of it.
+const ANSWER_LASTS: Duration = Duration::from_secs(10);
+
+/// A heartbeat, and when that came.
+type Dated = Arc<Mutex<Option<(Heartbeat, Instant)>>>;
+
 #[derive(Clone, Default)]
-pub struct Heard(Arc<Mutex<Option<(Heartbeat, Instant)>>>);
+pub struct Heard {
+    fed: Dated,
+    asked: Dated,
+}
 
 impl Heard {
     pub fn serve(net: &Net) -> Self {
         let heard = Self::default();
-        let last = heard.0.clone();
+        let last = heard.fed.clone();
         net.handle(move |_, GetHeardHead(known)| {
             ready(Ok(match *last.lock() {
                 Some((head, at)) if head.recovery() == known && at.elapsed() < HEARING_LASTS => {
@@ -49,10 +59,30 @@ impl Heard {
 
     /// The number of Harrowgate's head, or 0 if nothing has been heard.
     pub fn number(&self) -> u64 {
-        self.0.lock().map_or(0, |(head, _)| head.number)
+        let Some((fed, _)) = *self.fed.lock() else { return 0 };
+        let counts = |(head, at): &(Heartbeat, Instant)| {
+            head.recovery() == fed.recovery() && at.elapsed() < ANSWER_LASTS
+        };
+        self.asked.lock().filter(counts).map_or(0, |(head, _)| head.number).max(fed.number)
+    }
+
+    /// A node that is short of CPU reads its feed late, and all that it reads agrees. A call does not wait
+    /// behind the feed. The wall clock only says when to make one.
+    pub async fn check_feed(&self, net: &Net) -> ! {
+        loop {
+            tokio::time::sleep(ASKING_GAP).await;
+            let is_old = |(head, _): (Heartbeat, _)| {
+                head.time_ms + (ASKING_GAP.as_millis() as u64) < kestrel_net::unix_ms()
+            };
+            if self.fed.lock().is_some_and(is_old)
+                && let Ok(head) = net.group(Role::Ledger).call(&GetHead, ANSWER_LASTS).await
+            {
+                *self.asked.lock() = Some((head, Instant::now()));
+            }
+        }
     }
 
     pub fn note(&self, head: Heartbeat) {
-        *self.0.lock() = Some((head, Instant::now()));
+        *self.fed.lock() = Some((head, Instant::now()));
     }
 }

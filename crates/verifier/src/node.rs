@@ -250,7 +250,7 @@ async fn derive(
             }
             if inputs.has_caught_up(&chain) {
                 let is_behind =
-                    node.health.note_heads(chain.head().header.number, chain.ledger().number);
+                    node.health.note_heads(chain.head().header.number, inputs.heard.number());
                 is_ready = chase.has_closed_in(&chain) && !is_behind && *has_key.borrow();
                 node.health.set_ready(is_ready);
             }

@@ -223,7 +223,7 @@ impl Driver {
         health.set("rank", self.builder.rank());
         self.holds_lead.send_replace(self.builder.holds_lead());
         let keeps_up = self.inputs.has_caught_up(chain)
-            && !health.note_heads(chain.head().header.number, chain.ledger().number)
+            && !health.note_heads(chain.head().header.number, self.inputs.heard.number())
             && self.chase.has_closed_in(chain);
         health.set_ready(keeps_up && self.builder.can_lead());
         metrics::gauge!("kestrel_builder_barred").set(u8::from(is_barred));

@@ -70,6 +70,16 @@ async fn a_node_that_alone_has_lost_harrowgate_is_not_ready_and_cannot_tell() {
     until(async || rpc.node.health.is_ready()).await;
 }
 
+/// A node that is short of CPU still gets heartbeats, which are as old as the rest of its feed.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_whose_feed_comes_late_is_not_ready() {
+    let (world, rpc) = World::start().await;
+    world.stores().unfed_commits = 5;
+    until(async || !rpc.node.health.is_ready()).await;
+    world.stores().unfed_commits = 0;
+    rpc.ready().await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_that_cannot_read_the_log_gives_no_null_for_a_transaction() {
     let (world, rpc) = World::start().await;
