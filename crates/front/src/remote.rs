@@ -2,6 +2,7 @@
 
 mod gathered;
 mod generations;
+mod log_contact;
 mod nodes;
 mod offers;
 mod reading;
@@ -80,7 +81,7 @@ struct Shared {
     has_checked_head: AtomicBool,
     generations: Generations,
     is_stranded: watch::Sender<bool>,
-    hears_log_until: Mutex<Instant>,
+    log_contact: Mutex<log_contact::LogContact>,
     /// The end of the latest append.
     appended: Arc<AtomicU64>,
     judged_at: Mutex<Option<Instant>>,
@@ -105,7 +106,7 @@ impl Remote {
             has_checked_head: false.into(),
             generations: Generations::load(node),
             is_stranded: watch::Sender::new(true),
-            hears_log_until: Instant::now().into(),
+            log_contact: log_contact::LogContact::new(Instant::now()).into(),
             appended: Arc::default(),
             judged_at: Mutex::default(),
             shed: Mutex::default(),

@@ -224,6 +224,9 @@ pub struct Condition {
     /// See [`Backend::harrowgate_ms`](super::Backend::harrowgate_ms).
     #[serde(default)]
     pub harrowgate_ms: Option<u64>,
+    /// Whether the log has just fallen silent, which `hears_log` shows only after an election's time.
+    #[serde(default)]
+    pub misses_log: bool,
 }
 
 /// From the best node to ask to the worst.

@@ -182,6 +182,7 @@ impl Server {
             shown: self.backend.parts.sync.marks.at_least(),
             committed_end: self.backend.committed_end(),
             hears_log: self.backend.parts.sync.progress.log_reachable(Instant::now()),
+            misses_log: self.backend.parts.sync.progress.misses_log(Instant::now()),
             keeps_past_state: self.keeps_past_state,
             keeps_wallet_index: self.keeps_wallet_index,
             params: self.backend.params(),

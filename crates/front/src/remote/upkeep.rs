@@ -20,6 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     Shared,
+    log_contact::Hearing,
     nodes::{SILENCE, TICK},
     session::Session,
 };
@@ -33,8 +34,6 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(10);
 /// fit node would otherwise take every front out of its balancer.
 const TOLERATED_SILENCE: Duration = Duration::from_millis(800);
 const PING_INTERVAL: Duration = Duration::from_millis(250);
-/// A front is cut off once no replica of the log has answered it for this long, and for two round trips.
-const LOG_SILENCE: Duration = Duration::from_secs(1);
 
 /// Takes a node out of use when its session ends, in whatever way.
 struct InUse<'a>(&'a Shared, Arc<Session>);
@@ -189,8 +188,7 @@ impl Shared {
         loop {
             let asked_at = Instant::now();
             if ask_peers(&self.net, Role::Log, Ping {}).next().await.is_some() {
-                *self.hears_log_until.lock() =
-                    Instant::now() + LOG_SILENCE + 2 * asked_at.elapsed();
+                self.log_contact.lock().note_answer(asked_at, Instant::now());
             }
             sleep(PING_INTERVAL).await;
         }
@@ -205,9 +203,12 @@ impl Shared {
 
     fn report_once(&self) {
         let (nodes, health) = (self.nodes.read(), &self.health);
-        // The log's outage does not count, or a balancer would drop every front at once.
-        let is_cut_off = *self.hears_log_until.lock() < Instant::now()
-            && nodes.chosen().any(|node| node.condition.hears_log);
+        let hearing = nodes.chosen().map(|node| match &node.condition {
+            it if !it.hears_log => Hearing::Lost,
+            it if it.misses_log => Hearing::Pausing,
+            _ => Hearing::Current,
+        });
+        let is_cut_off = self.log_contact.lock().is_cut_off(hearing.max(), Instant::now());
         let fitness = nodes.fitness(TOLERATED_SILENCE);
         let waiting_for = match fitness {
             None => Some("an rpc node of its generation and recovery"),

@@ -22,6 +22,9 @@ pub const SILENCE: Duration = Duration::from_secs(3);
 /// catch up on than others have already carried, so its lag starts again.
 const ABSENCE: Duration = Duration::from_secs(1);
 
+/// The log's feed has then left out several heartbeats.
+const PAUSE: Duration = Duration::from_millis(400);
+
 /// Ends heard closer together than this share a mark.
 const MARK_SPACING: Duration = Duration::from_millis(50);
 /// Past this many marks the lag is over any threshold, and more add nothing.
@@ -199,6 +202,10 @@ impl Progress {
 
     pub fn log_reachable(&self, now: Instant) -> bool {
         recent(self.heard.lock().log_at, SILENCE, now)
+    }
+
+    pub fn misses_log(&self, now: Instant) -> bool {
+        !recent(self.heard.lock().log_at, PAUSE, now)
     }
 
     pub fn harrowgate_reachable(&self, now: Instant) -> bool {
