@@ -64,11 +64,11 @@ groups:
           summary: The {{ $labels.role }} group stops if it loses or reboots one more replica.
 
       - alert: RefusingWallets
-        expr: max(kestrel_rpc_busy) == 1
+        expr: max(kestrel_rpc_busy or kestrel_problem{kind="wallets_shed"}) == 1
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: An rpc node is shedding sends.
+          summary: A node is shedding sends, or turning new payments away.
 
       - alert: BuilderBarred
         expr: max by (builder) (kestrel_ledger_builder_barred) == 1

@@ -13,6 +13,10 @@ use kestrel_admission::{
     Busy, Client, Recent, Request, Turnstile,
     jsonrpc::{Encoded, Methods, Params},
 };
+use kestrel_node::{
+    Health,
+    problems::{CROWDED, PATIENCE, Spell},
+};
 use kestrel_rpc_types::{
     backend::Backend,
     error::{Error, is_crowded},
@@ -28,6 +32,7 @@ use tokio::time::Instant;
 const NONCE: &str = "eth_getTransactionCount";
 /// A payment's next call comes within this of the decision on its first.
 const NEXT_CALL_TIME: Duration = Duration::from_secs(2);
+const REPORT_GAP: Duration = Duration::from_secs(1);
 /// Longer parameters are not parsed here, so that a refusal stays cheap.
 const PARSED_BYTES: usize = 4 << 10;
 
@@ -99,6 +104,17 @@ struct Payment {
 impl Newcomers {
     pub fn new(longest_wait: Duration) -> Self {
         Self { turnstile: Turnstile::new("new_payments", longest_wait), decided: Mutex::default() }
+    }
+
+    /// Tells the operator while wallets are being turned away. It never returns.
+    pub async fn report(self: Arc<Self>, health: Health) {
+        let mut crowd = Spell::default();
+        loop {
+            let lasts =
+                crowd.lasts(self.turnstile.is_shedding(), PATIENCE, Instant::now().into_std());
+            health.set(CROWDED, lasts.then_some("more wallets come than one node can serve"));
+            tokio::time::sleep(REPORT_GAP).await;
+        }
     }
 
     async fn let_in(
@@ -226,6 +242,21 @@ mod tests {
         let (newcomers, fill) = (Newcomers::new(BEGINNING_TIME), call(json!({ "from": PAYER })));
         let begin = |_| newcomers.let_in(&at(None), FILL, &fill).now_or_never();
         assert_eq!((0..1_000).filter_map(begin).count(), 32);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_has_a_problem_once_it_has_turned_wallets_away_for_a_while() {
+        let newcomers = Arc::new(Newcomers::new(BEGINNING_TIME));
+        let health = Health::new("front-1", kestrel_protocol::Role::Front);
+        tokio::spawn(newcomers.clone().report(health.clone()));
+        for second in 0..20 {
+            if second < 14 {
+                newcomers.turnstile.note_shed(&Caller::default());
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let has_problem = health.status().details.contains_key(CROWDED);
+            assert!(has_problem == (11..14).contains(&second) || [9, 10, 14, 15].contains(&second));
+        }
     }
 
     #[tokio::test(start_paused = true)]

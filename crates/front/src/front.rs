@@ -77,6 +77,7 @@ fn site(methods: Methods, node: &Node) -> Site {
 fn methods(backend: Arc<dyn Backend>, holds: &Arc<Holds>, node: &Node) -> Methods {
     let admission = Arc::new(Admission::spawn(backend.clone(), node));
     node.net.spawn(outlast_stalls(backend.clone(), admission.newcomers.turnstile.clone()));
+    node.net.spawn(admission.newcomers.clone().report(node.health.clone()));
     let (mut table, sends) = (Methods::default(), admission.clone());
     // A send passes a gate of its own, since `busy` would promise that the log has no copy.
     table.add_grouped(SEND, move |request, calls| {

@@ -228,6 +228,7 @@ impl Health {
     /// | `archiveProblem` | log, ledger, rpc | why it can archive or drop no more, or what damage it has found |
     /// | `snapshotProblem` | log | why it has failed to archive the state, several times in a row |
     /// | `expiryProblem`, `delayProblem`, `sheddingProblem`, `rightsProblem` | rpc | [how its wallets fare](crate::problems) |
+    /// | `crowdProblem` | rpc, front | the same for wallets that have yet to sign |
     /// | `hasArchive` | log, ledger | true if its config names an archive |
     /// | `archiveDamage` | log, ledger | which dropped segments the archive has lost |
     /// | `historyDamaged` | rpc | true while an object of its history has no good copy |

@@ -3,6 +3,8 @@
 
 pub mod archive;
 
+use std::time::{Duration, Instant};
+
 use serde_json::{Map, Value};
 
 use crate::survey::NodeReport;
@@ -12,6 +14,11 @@ pub const EXPIRING: &str = "expiryProblem";
 pub const LATE: &str = "delayProblem";
 pub const SHEDDING: &str = "sheddingProblem";
 pub const LAPSED: &str = "rightsProblem";
+/// A front has this one too.
+pub const CROWDED: &str = "crowdProblem";
+
+/// A burst or an election is worked off sooner than this, and needs nobody.
+pub const PATIENCE: Duration = Duration::from_secs(10);
 
 const ARCHIVE_BEHIND: &str = "The archive is behind or damaged";
 
@@ -27,11 +34,12 @@ const fn kind(key: &'static str, name: &'static str, summary: &'static str) -> K
     Kind { key, name, summary }
 }
 
-const OF_PAYMENTS: [Kind; 4] = [
+const OF_PAYMENTS: [Kind; 5] = [
     kind(EXPIRING, "payments_expire", "Payments are expiring"),
     kind(LATE, "payments_late", "Payments are late"),
     kind(SHEDDING, "sends_shed", "Sends are being turned away"),
     kind(LAPSED, "rights_lapsed", "Rights have lapsed in a recovery"),
+    kind(CROWDED, "wallets_shed", "New payments are being turned away"),
 ];
 
 const OF_UPKEEP: [Kind; 9] = [
@@ -80,6 +88,17 @@ impl Problems {
 
     pub fn summaries(&self) -> Vec<&'static str> {
         [&self.payments[..], &self.upkeep].concat()
+    }
+}
+
+/// Since when something has been so.
+#[derive(Default)]
+pub struct Spell(Option<Instant>);
+
+impl Spell {
+    pub fn lasts(&mut self, is_so: bool, least: Duration, now: Instant) -> bool {
+        self.0 = is_so.then(|| self.0.unwrap_or(now));
+        self.0.is_some_and(|since| now - since >= least)
     }
 }
 

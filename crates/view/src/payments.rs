@@ -1,20 +1,19 @@
 //! How this node's wallets fare, for [the operator](kestrel_node::problems). The head can move on
 //! time while nobody is paid, so its pace alone says too little.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use kestrel_node::problems::{EXPIRING, LATE, SHEDDING};
+use kestrel_node::problems::{EXPIRING, LATE, PATIENCE, SHEDDING, Spell};
 use kestrel_protocol::Params;
 
 use crate::health::{Reading, stall_after};
-
-/// A burst or an election is worked off sooner than this, and needs nobody.
-const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct PaymentWatch {
     late: Spell,
     shedding: Spell,
+    expiries: Relapse,
+    stalls: Relapse,
 }
 
 impl PaymentWatch {
@@ -32,6 +31,8 @@ impl PaymentWatch {
             (_, true) => Some("blocks commit, but too late for the payments in them"),
             _ => None,
         };
+        let expires_again = self.expiries.stands(expiring.is_some(), now);
+        let expiring = expiring.or(expires_again.then_some("they do so again and again"));
         // A log whose clock leaps makes the blocks in flight look old, until they have committed.
         let limit = stall_after(params);
         let is_late = reading.head_age > limit && !reading.is_stalled(params);
@@ -39,6 +40,8 @@ impl PaymentWatch {
             .late
             .lasts(is_late, PATIENCE.max(limit), now)
             .then(|| format!("blocks commit, but {} s behind the log", reading.head_age.as_secs()));
+        let stalls_again = self.stalls.stands(reading.stalled_for > limit, now);
+        let late = late.or_else(|| stalls_again.then(|| "the chain stalls again and again".into()));
         let has_shed = self.shedding.lasts(shedding.is_some(), PATIENCE, now);
         let shedding = shedding.filter(|_| has_shed && !reading.has_expired_backlog);
         [
@@ -49,19 +52,28 @@ impl PaymentWatch {
     }
 }
 
-/// Since when something has been so.
+/// Something that has come back soon after it ended. One good block then says little, so it stands until it has
+/// stayed away for as long.
 #[derive(Default)]
-struct Spell(Option<Instant>);
+struct Relapse {
+    /// When it was last so, and whether it has ended since.
+    last: Option<(Instant, bool)>,
+    has_returned: bool,
+}
 
-impl Spell {
-    fn lasts(&mut self, is_so: bool, least: Duration, now: Instant) -> bool {
-        self.0 = is_so.then(|| self.0.unwrap_or(now));
-        self.0.is_some_and(|since| now - since >= least)
+impl Relapse {
+    fn stands(&mut self, is_so: bool, now: Instant) -> bool {
+        self.last.take_if(|(at, has_ended)| *has_ended && now - *at > PATIENCE);
+        self.has_returned = self.last.is_some_and(|it| self.has_returned || is_so && it.1);
+        self.last = if is_so { Some((now, false)) } else { self.last.map(|(at, _)| (at, true)) };
+        self.has_returned
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     /// The problems at the last of these looks, each of which is a minute after the one before.
@@ -88,5 +100,29 @@ mod tests {
         assert!(after(&[(stalled, None), (late, None)]).is_empty(), "a stall that has just ended");
         assert!(after(&[(well, Some("full")), (well, None), (well, Some("full"))]).is_empty());
         assert!(after(&[(late, None), (late, None), (well, None)]).is_empty());
+    }
+
+    #[test]
+    fn a_problem_that_comes_back_at_once_stands_until_it_has_stayed_away() {
+        let params = kestrel_node::testing::empty_genesis().0.params;
+        let well =
+            Reading { harrowgate_reachable: true, log_reachable: true, ..Reading::default() };
+        for (bad, key) in [
+            (Reading { is_head_too_late: true, ..well }, EXPIRING),
+            (Reading { stalled_for: Duration::from_secs(90), ..well }, LATE),
+        ] {
+            let (mut watch, start) = (PaymentWatch::default(), Instant::now());
+            let mut has_problem = |second, reading| {
+                let found =
+                    watch.problems(reading, &params, None, start + Duration::from_secs(second));
+                found.iter().any(|it| it.0 == key && it.1.is_some())
+            };
+            has_problem(0, &bad);
+            assert!(!has_problem(1, &well), "one stall ends with its first good block");
+            assert!(has_problem(5, &bad) && has_problem(6, &well) && has_problem(15, &well));
+            assert!(!has_problem(16, &well));
+            has_problem(17, &bad);
+            assert!(!has_problem(18, &well));
+        }
     }
 }
