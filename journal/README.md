@@ -35,6 +35,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | Entry | Summary | Overturned by |
 | --- | --- | --- |
 | [a-commit-of-64000-legs](a-commit-of-64000-legs.md) | A commit carries no legs, settles them at once, and writes their records in slices. |  |
+| [a-late-block-keeps-its-start](a-late-block-keeps-its-start.md) | A block that opens late gives up most of its grace if it then refuses none of its own transactions, so a short stall or a freeze expires nothing. |  |
 | [an-edit-waits-for-two-calls](an-edit-waits-for-two-calls.md) | The spacing that saves CPU at the highest rates took an edit's p99 from 22 to 37 ms. A chain that is not busy now does without most of it. |  |
 | [cheap-rewinds](cheap-rewinds.md) | Keep rewound transactions as speculations, so that running them again is cheap. | [hold-list](hold-list.md), [executor-interface](executor-interface.md) |
 | [deadlines](deadlines.md) | Harrowgate enforces one time to settle, with a mark that never falls and a cut-off for each block. | [a-recovery-refuses-what-it-cannot-prove](a-recovery-refuses-what-it-cannot-prove.md), for what a restore spares |
@@ -549,6 +550,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A large command deposed the leader, and a large block was replicated many times](bugs/a-large-command-deposed-the-leader.md)
 - [A leader that names itself](bugs/a-leader-that-names-itself.md)
 - [A log leader that only the rpc nodes could not reach stopped every send](bugs/a-log-leader-out-of-reach.md)
+- [A node with a late feed was ready](bugs/a-node-with-a-late-feed-was-ready.md)
 - [A ready rpc node started over after a restore](bugs/a-ready-node-started-over-after-a-restore.md)
 - [One relay could stop the chain with truly signed batches](bugs/a-relay-could-stop-the-chain.md)
 - [A replica could not catch up from afar, on a narrow link, or from slow disks](bugs/a-replica-that-could-not-catch-up.md)
@@ -559,6 +561,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [An rpc node stayed unready through an outage of the whole log](bugs/an-rpc-node-stayed-unready-through-the-logs-outage.md)
 - [Copies of large requests filled the links that had delayed them](bugs/copies-of-large-requests.md)
 - [A distant prover never learnt a rotated key](bugs/distant-provers-and-a-new-key.md)
+- [Every front was unready when the log stopped](bugs/every-front-was-unready-when-the-log-stopped.md)
 - [A narrow link carries streams that nobody reads](bugs/narrow-links-carry-abandoned-streams.md)
 - [A new standby waited 20 s for a twin that got nowhere](bugs/new-standby-waited.md)
 - [Old news ended a node's isolation](bugs/old-news-ended-a-nodes-isolation.md)
@@ -628,6 +631,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A plain payment was refused as heavy](bugs/a-payment-was-refused-as-heavy.md)
 - [A rebuilt block reordered senders](bugs/a-rebuilt-block-reordered-senders.md)
 - [Sends behind a refused leg were told that a nonce had not arrived](bugs/a-refusal-was-called-a-gap.md)
+- [A short stall or a freeze expired payments that had time](bugs/a-short-stall-expired-payments.md)
 - [A standby took its own timeouts for distance](bugs/a-standby-took-its-timeouts-for-distance.md)
 - [An order that did not fit was dropped](bugs/an-order-that-did-not-fit.md)
 - [An outage of the log refused a call that had never had a turn](bugs/an-outage-timed-out-the-queue.md)
@@ -638,6 +642,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [Free wallets timed out the heavy call of a wallet that had paid](bugs/free-wallets-timed-out-a-wallet-that-had-paid.md)
 - [Honest builders proved part of a backlog twice](bugs/honest-builders-proved-a-backlog-twice.md)
 - [Long calls that paid timed out short ones](bugs/long-calls-that-paid-timed-out-short-ones.md)
+- [Longer proofs started before their limit](bugs/longer-proofs-started-before-their-limit.md)
 - [Lost results waited for a verifier](bugs/lost-results-waited-for-a-verifier.md)
 - [`nonce_gap` with no gap](bugs/nonce-gap-without-a-gap.md)
 - [Refused transactions filled blocks with gas that nobody paid for](bugs/refused-gas-filled-blocks.md)
@@ -910,6 +915,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [Two addresses that simulated at an old block locked others out of `eth_call`](bugs/simulations-at-an-old-block-locked-others-out.md)
 - [Unread replies had no bound](bugs/slow-reader-fills-memory.md)
 - [A slow subscriber was closed as if it read nothing](bugs/slow-subscriber-is-dropped.md)
+- [`kestrel status` passed between stalls, and while wallets were turned away](bugs/status-passed-between-stalls-and-in-a-crowd.md)
 - [Silent connections could use up a node's descriptors](bugs/strangers-at-the-node-port.md)
 - [HTTP/2 streams without bodies filled a node's memory](bugs/streams-without-bodies-filled-memory.md)
 - [Subscribers that were cut off kept their backlog](bugs/subscribers-kept-their-backlog.md)

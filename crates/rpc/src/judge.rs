@@ -37,7 +37,7 @@ use kestrel_view::{
         first::{First, accounts_in, may_have_ended},
         head_check::HeadCheck,
         index::TxIndex,
-        open::weight,
+        open::{Sender, weight},
         pending::PendingAccount,
         pending_reads::PendingReads,
         reach::{self, Source, is_out_of_reach},
@@ -48,7 +48,9 @@ use parking_lot::Mutex;
 pub(crate) use self::check::lasting_rejection;
 use self::{
     afresh::Afresh,
-    check::{Standing, backing_off, has_no_coin, has_run, is_next_transfer, quota_of},
+    check::{
+        Standing, backing_off, behind_own_backlog, has_no_coin, has_run, is_next_transfer, quota_of,
+    },
     unfunded::Unfunded,
 };
 
@@ -169,6 +171,13 @@ impl Judge {
 
     async fn admit(&self, cases: &mut [&mut Case], is_crowded: bool) -> Vec<LetIn> {
         self.ask_pending_block(cases).await;
+        if self.parts.load.has_expired_backlog() {
+            for case in among(cases, |it| matches!(it, Verdict::Passes | Verdict::Suspect)) {
+                if let Err(rejection) = self.wait_for_own_backlog(&case.tx) {
+                    case.verdict = Verdict::Rejected(rejection);
+                }
+            }
+        }
         if is_crowded {
             self.hold_back_early(cases);
         }
@@ -234,6 +243,16 @@ impl Judge {
         let (open, view) = (self.parts.txs.open.sender(tx.record.sender), self.parts.blocks.view());
         let (head, tip) = (&view.head().block, &view.tip().block);
         Standing { head, tip, pending, open, log_ms: self.parts.sync.progress.read_ms() }.judge(tx)
+    }
+
+    /// Behind an expired backlog, a sender's open transactions have mostly expired, and its later ones would fall with
+    /// them. If those were shed, its wallet would go on signing higher nonces, and resend them all only to have them refused.
+    fn wait_for_own_backlog(&self, tx: &Candidate) -> Result<(), Rejection> {
+        let Parts { load, txs, blocks, .. } = &self.parts;
+        let is_in_backlog = |it: Sender| it.latest >= blocks.view().head().block.manifest.end();
+        let must_wait = load.has_expired_backlog()
+            && txs.open.sender(tx.record.sender).is_some_and(is_in_backlog);
+        if must_wait { Err(behind_own_backlog()) } else { Ok(()) }
     }
 
     /// Counts it against its sender's allowance. `is_fresh` if it has just passed [`Self::against`]

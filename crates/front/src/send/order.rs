@@ -49,7 +49,8 @@ impl Order {
         for (index, case) in cases.iter_mut().enumerate() {
             // Only funds can come from an earlier send, and they show once that is in the log.
             let is_appending = matches!(step, Next::Append(_));
-            if lacks_funds(case) && (is_appending || ahead.stopped.is_some()) {
+            let lacks_funds = is_rejected_for(case, RejectionReason::InsufficientFunds);
+            if lacks_funds && (is_appending || ahead.stopped.is_some()) {
                 (case.verdict, case.is_confirmed) = (Verdict::Suspect, false);
             }
             ahead.follow(case);
@@ -73,7 +74,8 @@ impl Order {
         let (sender, nonce) = (case.tx.record.sender, case.tx.record.nonce);
         let is_open = case.verdict == Verdict::Passes || holds_back(case);
         if let Some(answer) = &self.stopped {
-            if is_open {
+            // No earlier send can lift that rejection, and its wallet must hear it to stop resending.
+            if is_open && !is_rejected_for(case, RejectionReason::SenderBackoff) {
                 case.verdict = answer.clone();
             }
             return;
@@ -110,8 +112,8 @@ fn has_spent_nonce(Case { tx, .. }: &Case) -> bool {
     tx.record.nonce < tx.sealed_nonce
 }
 
-fn lacks_funds(case: &Case) -> bool {
-    matches!(&case.verdict, Verdict::Rejected(it) if it.reason == RejectionReason::InsufficientFunds)
+fn is_rejected_for(case: &Case, reason: RejectionReason) -> bool {
+    matches!(&case.verdict, Verdict::Rejected(it) if it.reason == reason)
 }
 
 #[cfg(test)]

@@ -205,6 +205,10 @@ async fn no_new_send_is_taken_until_a_block_has_refused_what_has_expired() {
         };
         eventually("a send that is shed", is_shed).await;
         assert_expired(ask(&net, node, SEND, json!([expired.raw])).await);
+        // A wallet that resent this would only have it refused, along with all that it signed meanwhile.
+        let behind = Wallet::new(0).pay(1, NEVER_PAID, 1);
+        let rejection = ask(&net, node, SEND, json!([behind.raw])).await.unwrap_err();
+        assert_eq!(rejection.data["reason"], "sender_backoff");
     }
     stalled_saying(net.home(), ".kestrel", "no new one is taken until a block has refused").await;
 

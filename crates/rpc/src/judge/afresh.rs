@@ -159,6 +159,7 @@ impl<'a> Afresh<'a> {
         let Judge { pending_reads, unfunded, .. } = self.judge;
         let account = pending_reads.account(tx.record.sender, end).await?;
         self.judge.against(tx, &account)?;
+        self.judge.wait_for_own_backlog(tx)?;
         let counted = self.judge.let_in(tx, true)?;
         match has_no_coin(tx, &account) && !unfunded.take(weight(&tx.record), Instant::now()) {
             true => Err(Error::InDoubt(tx.record.hash)),

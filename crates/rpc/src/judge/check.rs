@@ -128,6 +128,13 @@ pub fn backing_off() -> Rejection {
     ))
 }
 
+pub fn behind_own_backlog() -> Rejection {
+    RejectionReason::SenderBackoff.because(
+        "the chain has stalled, and this sender's open transactions may have expired; wait for \
+         their receipts, and then go on from its next unused nonce",
+    )
+}
+
 /// A sender that hears "nonce too low" signs again for a later nonce. That is wrong while the
 /// transaction that has the nonce is not final, so that case gets Ethereum's other wording.
 fn taken_nonce(nonce: u64, finalized: u64, pending: u64) -> Rejection {

@@ -139,3 +139,13 @@ fn an_early_nonce_holds_back_only_its_sender_unless_the_batch_brings_an_earlier_
         [EARLY, EARLY, Verdict::Passes, Verdict::Passes, Verdict::Shed(Shed::Behind)]
     );
 }
+
+#[test]
+fn a_sender_that_must_back_off_is_told_so_behind_a_shed_send_but_takes_no_place_in_the_log() {
+    let mut cases = [case(1, 0, full()), case(2, 5, rejected(RejectionReason::SenderBackoff))];
+    let mut order = Order::new(false);
+    assert_eq!(order.next(&mut cases.each_mut()), Next::Judge(1..2));
+    cases[1].verdict = Verdict::Passes;
+    assert_eq!(order.next(&mut cases.each_mut()), Next::Done);
+    assert_eq!(cases[1].verdict, Verdict::Shed(Shed::Behind));
+}
