@@ -31,7 +31,7 @@ import {
   withdraw,
 } from "./payers.ts";
 
-const otherChain = await startDevnet({ rpcs: "1" });
+const otherChain = await startDevnet({ rpcs: "1", wallets: "40" });
 
 for (const library of ["viem", "web3"] as const) {
   test(`${library}: an empty folder, another wallet's store and another chain's pay nothing`, async () => {
