@@ -120,6 +120,11 @@ At 100,000 a second the p99 was 17.3 s while calm, 18.1 and 18.5 s in the 10 s f
 
 We did not try a higher rate with a site lost, or repeat 200,000 a second at one site.
 
+## After the follower's fix
+
+**The question,** written before the machines were started: does a builder that [no longer goes back to a slow replica](bugs/a-follower-raced-back-to-a-slow-replica.md) keep its blocks on time while the lost site returns, at 150,000 a second?
+The same machines then play [the sweep of outages](a-sweep-of-outages.md) again, to show whether the 14 cells that had become worse now hold. One machine would need four hours for that.
+
 ## What we got wrong
 
 - We expected the surviving rpc nodes' CPU to be the limit at 150,000. They had three or four cores idle while they shed.
