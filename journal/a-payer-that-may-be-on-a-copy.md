@@ -55,7 +55,9 @@ All of this applies only with `firstNonce`.
 
 ## What is left
 
-- A copy that lacks a `not paid` may pay that ID. A failed estimate leaves no trace on the chain, so no payer can know.
+- **A copy that lacks a `not paid` may pay that ID,** since that verdict spends no nonce. This is an open bug, with a test in `tests/known-issues/payers.test.ts`.
+  We first called it impossible to mend. A second reader showed that it is not: a payer could spend a nonce on an empty payment before it says `not paid`, and a copy would then be behind.
+  We have not built that. Each failure would cost a fee and a proof, and a wallet with no coin, or a chain in a stall, would give no verdict.
 - The old payer must have stopped, the clocks must agree, and the nodes must give `gap`, which those of earlier releases do not.
 - A restore that undoes final payments voids what the records say was final, as it does the saved verdicts. The search has no such restore.
 - The search does not catch a mistake in three guards: two for holes among one ID's records, which `stores.test.ts` has, and counting an attempt's time from its fill, which has no test.

@@ -1,7 +1,7 @@
 # Stock viem after a restore
 
 - **Topic:** Wallets and the public ports
-- **Summary:** A node can keep stock viem from skipping events and from taking another payment's receipt, but each remedy breaks it in plain use, so both stay as limits.
+- **Summary:** A node can keep stock viem from skipping events and from taking another payment's receipt, but each remedy breaks it in plain use, so both bugs stay open.
 
 We built one remedy for each in the node, and ran stock viem 2.58.14 against it on real processes, with 15 s proofs for the costs. Each figure is from one run.
 

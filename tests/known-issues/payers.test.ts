@@ -1,4 +1,4 @@
-// Open bugs of paying. No node and no payer can mend them without doing more harm: see the journal.
+// Open bugs of paying.
 
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
