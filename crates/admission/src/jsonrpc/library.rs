@@ -58,7 +58,7 @@ pub(super) fn is_native(headers: &HeaderMap) -> bool {
         // A program can give `fetch` any agent and `Accept`, but it then still offers more than gzip.
         false => {
             headers.get(ACCEPT).is_some_and(|it| it == "application/json")
-                && (!is_named || headers.get(ACCEPT_ENCODING).is_none_or(|it| it == "gzip"))
+                && (!is_named || headers.get(ACCEPT_ENCODING).is_some_and(|it| it == "gzip"))
         }
     }
 }
