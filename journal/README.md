@@ -215,7 +215,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | [a-proxys-connection-is-many-clients](a-proxys-connection-is-many-clients.md) | The port resets streams and keeps an account for each client of a proxy, and HAProxy speaks HTTP/1.1 to it. |  |
 | [a-request-for-a-few-microseconds](a-request-for-a-few-microseconds.md) | The port speaks HTTP/2 itself, a connection counts its own reserve, and a front gathers reads of accounts. |  |
 | [a-result-before-the-block](a-result-before-the-block.md) | Report the pending block's results as events, and take one back only when execution fails to repeat it. |  |
-| [a-stock-watcher-after-a-restore](a-stock-watcher-after-a-restore.md) | A node can keep stock viem from skipping events and from taking another payment's receipt, but each remedy breaks it in plain use, so both stay as limits. |  |
+| [a-stock-watcher-after-a-restore](a-stock-watcher-after-a-restore.md) | A node can keep stock viem from skipping events and from taking another payment's receipt, but each remedy breaks it in plain use, so both bugs stay open. |  |
 | [a-subscriber-that-catches-up](a-subscriber-that-catches-up.md) | `outcomes` can list only some senders, and a node keeps the lists of its last large blocks in memory. |  |
 | [a-verdict-never-changes](a-verdict-never-changes.md) | `settle` and `pay` are one pure state machine in each language, which ends only on what can never change. |  |
 | [an-rpc-node-behind-fronts](an-rpc-node-behind-fronts.md) | An rpc node leaves signatures to the log, overlaps its index's cache misses, and sends a front each long message once. |  |
@@ -695,6 +695,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [Slow syncs, or a lack of CPU, failed reads of the pending state](bugs/a-node-that-could-keep-up-said-it-was-behind.md)
 - [A passing doubt failed the comparison of batches](bugs/a-passing-doubt-failed-the-comparison-of-batches.md)
 - [A pause of the node made filters skip](bugs/a-pause-made-filters-skip.md)
+- [A payer blamed its clock for shed sends](bugs/a-payer-blamed-its-clock-for-shed-sends.md)
 - [A payer needed the archive to start](bugs/a-payer-needed-the-archive-to-start.md)
 - [A `Payer` paid a mistyped address](bugs/a-payer-paid-a-mistyped-address.md)
 - [A payer said `paid` of a payment that a restore had undone](bugs/a-payer-said-paid-of-an-undone-payment.md)

@@ -103,8 +103,8 @@ const MISTAKES: Record<string, [string, string, RegExp]> = {
     SPENT,
   ],
   "a slow clock ends an ID": [
-    "if (state.fresh) return giveUp(",
-    'if (state.fresh) return conclude(state, { reason: "expired" }); if (false) giveUp(',
+    "if (state.fresh && !state.delayed)",
+    'if (state.fresh) return conclude(state, { reason: "expired" }); if (false)',
     SPENT,
   ],
 };

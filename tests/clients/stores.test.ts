@@ -32,6 +32,8 @@ import {
 } from "./payers.ts";
 
 const otherChain = await startDevnet({ rpcs: "1", wallets: "40" });
+const fileOf = (folder: string, key: string) =>
+  join(folder, createHash("sha256").update(key).digest("hex"));
 
 for (const library of ["viem", "web3"] as const) {
   test(`${library}: an empty folder, another wallet's store and another chain's pay nothing`, async () => {
@@ -86,11 +88,25 @@ for (const library of ["viem", "web3"] as const) {
     const [whole, part] = [`${store}-whole`, `${store}-part`];
     for (const copy of [whole, part])
       cpSync(store, copy, { recursive: true, preserveTimestamps: true });
-    rmSync(join(part, createHash("sha256").update("0 a").digest("hex")));
-    rmSync(join(part, createHash("sha256").update("1 a").digest("hex")));
+    for (const name of ["0 a", "1 a"]) rmSync(fileOf(part, name));
     assert.deepEqual(await pay(library, [transfer("a")], net.url, part), ["StoreIsBehind"]);
     const ends = await pay(library, [transfer("a"), transfer("d")], net.url, whole);
     assert.deepEqual([...ends, await received()], ["paid", "paid", 4]);
+  });
+
+  test(`${library}: a payment that a recovery has undone does not vouch for its nonce in a copy`, async () => {
+    const { pay, transfer, received, store, key } = await newWallet();
+    for (const id of ["a", "b"]) assert.deepEqual(await pay(library, [transfer(id)]), ["paid"]);
+    const copy = `${store}-copy`;
+    cpSync(store, copy, { recursive: true });
+    const firstNonce = `nonce ${privateKeyToAccount(key).address.toLowerCase()} 0 0`;
+    for (const name of ["0 a", "1 a", firstNonce]) rmSync(fileOf(copy, name));
+    const [records, undone] = [new FolderStore(copy), { hash: zeroHash, recovery: 7 }];
+    await records.add(firstNonce, JSON.stringify([zeroHash, "0 undone"]));
+    await records.add("0 undone", JSON.stringify(undone));
+    await records.add("1 undone", JSON.stringify({ ...undone, blockNumber: "1" }));
+    const ends = await pay(library, [transfer("a")], net.url, copy);
+    assert.deepEqual([...ends, await received()], ["StoreIsBehind", 2]);
   });
 
   test(`${library}: a copy that lacks a payment's first attempts does not start it anew`, async () => {

@@ -32,6 +32,8 @@ class State:
     attempts: int = 0
     # This call has signed the attempt and no node has judged it yet, so its nonce still looks free.
     fresh: bool = False
+    # The attempt was shed or met silence, which explains its expiry as well as a slow clock would.
+    delayed: bool | None = None
     # The attempt's last rejection that may pass.
     rejection: Reason | None = None
     # The tip that the next attempt must exceed.
@@ -89,7 +91,7 @@ def step(state: State, event: Event) -> State:
             # A copy may be on its way, or be sent later, and pass then.
             return replace(state, action="look", fresh=False, rejection=event.reason)
         case "late":
-            if state.fresh:
+            if state.fresh and not state.delayed:
                 return give_up(state, "it expired before it was accepted: check the clock")
             if state.rejection:
                 return conclude(state, {"reason": "expired", "rejection": state.rejection})
@@ -103,6 +105,7 @@ def step(state: State, event: Event) -> State:
             ending = ending_of(event.status)
             return conclude(state, ending) if ending else step(state, Event("accepted"))
         case "silence":
+            state = replace(state, delayed=True)
             # A node that sheds sends still gives statuses, and one that cannot search its past
             # takes sends.
             if state.action == "wait":
@@ -121,7 +124,7 @@ def held(state: State) -> Entry:
 def follow(state: State, entry: Entry, fresh: bool = False) -> State:
     if "signed" not in entry:
         return replace(state, action="end", entry=entry)
-    state = replace(state, action="send", entry=entry, fresh=fresh, rejection=None)
+    state = replace(state, action="send", entry=entry, fresh=fresh, rejection=None, delayed=None)
     return replace(state, attempts=state.attempts + 1)
 
 

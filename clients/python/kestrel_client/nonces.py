@@ -84,7 +84,7 @@ class Nonces:
         self.known = final if self.is_whole else max(self.known, known_then)
         # An attempt can outlive the refusal of those before it, so it vouches only for what was final.
         for nonce in range(self.known, min(final, look.nonce)):
-            if not self.is_paid(nonce) and self.find(nonce, final, ask) is None:
+            if not self.is_paid(nonce, look.recovery) and self.find(nonce, final, ask) is None:
                 return False
             self.known = max(self.known, nonce + 1)
         if self.known >= self.bound:
@@ -134,13 +134,14 @@ class Nonces:
             "the store is an old copy, or something else signs with the wallet's key"
         )
 
-    def is_paid(self, nonce: int) -> bool:
-        """Whether the store itself has the nonce's first attempt as paid, which spares a call."""
+    def is_paid(self, nonce: int, recovery: int) -> bool:
+        """Whether the store has the nonce's first attempt as paid since the last recovery."""
         if not (value := self.store.get(self.key(nonce, 0))):
             return False
         tx_hash, key, *_ = json.loads(value)
         ending = json.loads(self.store.get(moved(key, 1)) or "{}")
-        return ending.get("hash") == tx_hash and "blockNumber" in ending and self.has(key, tx_hash)
+        stands = "blockNumber" in ending and ending.get("recovery", 0) == recovery
+        return ending.get("hash") == tx_hash and stands and self.has(key, tx_hash)
 
     def has(self, key: str, tx_hash: str) -> bool:
         """Whether `pay` would find the attempt, by reading its payment's records from the first."""

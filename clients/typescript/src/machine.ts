@@ -37,6 +37,8 @@ export interface State {
   attempts: number;
   /** This call has signed the attempt and no node has judged it yet, so its nonce still looks free. */
   fresh: boolean;
+  /** The attempt was shed or met silence, which explains its expiry as well as a slow clock would. */
+  delayed?: true;
   /** The attempt's last rejection that may pass. */
   rejection?: Reason;
   /** The tip that the next attempt must exceed. */
@@ -90,7 +92,8 @@ export function step(state: State, event: Event): State {
       // A copy may be on its way, or be sent later, and pass then.
       return { ...state, action: "look", fresh: false, rejection: event.reason };
     case "late":
-      if (state.fresh) return giveUp(state, "it expired before it was accepted: check the clock");
+      if (state.fresh && !state.delayed)
+        return giveUp(state, "it expired before it was accepted: check the clock");
       if (state.rejection || state.place === undefined) {
         return conclude(state, { reason: "expired", rejection: state.rejection });
       }
@@ -102,6 +105,7 @@ export function step(state: State, event: Event): State {
       return ending ? conclude(state, ending) : step(state, { type: "accepted" });
     }
     case "silence":
+      state = { ...state, delayed: true };
       // A node that sheds sends still gives statuses, and one that cannot search its past takes sends.
       return { ...state, action: action === "send" ? "look" : action === "look" ? "send" : action };
     case "deadline":
@@ -112,7 +116,15 @@ export function step(state: State, event: Event): State {
 function follow(state: State, entry: Entry, fresh = false): State {
   if (!("signed" in entry)) return { ...state, action: "end", entry };
   const attempts = state.attempts + 1;
-  return { ...state, action: "send", entry, attempts, fresh, rejection: undefined };
+  return {
+    ...state,
+    action: "send",
+    entry,
+    attempts,
+    fresh,
+    rejection: undefined,
+    delayed: undefined,
+  };
 }
 
 export function endingOf({ status, result, reason, blockNumber }: Status): Ending | undefined {

@@ -95,9 +95,8 @@ export class Nonces {
     this.#known = this.#isWhole ? final : Math.max(this.#known, knownThen);
     // An attempt can outlive the refusal of those before it, so it vouches only for what was final.
     for (let nonce = this.#known; nonce < Math.min(final, look.nonce); nonce++) {
-      if (!(await this.#isPaid(nonce)) && (await this.#find(nonce, final, ask)) === undefined) {
-        return false;
-      }
+      const isPaid = await this.#isPaid(nonce, look.recovery);
+      if (!isPaid && (await this.#find(nonce, final, ask)) === undefined) return false;
       this.#known = Math.max(this.#known, nonce + 1);
     }
     this.#isWhole ||= this.#known >= this.#bound;
@@ -137,13 +136,14 @@ export class Nonces {
     return undefined;
   }
 
-  /** Whether the store itself has the nonce's first attempt as paid, which spares a call to a node. */
-  async #isPaid(nonce: number) {
+  /** Whether the store has the nonce's first attempt as paid since the last recovery, which spares a call. */
+  async #isPaid(nonce: number, recovery: number) {
     const value = await this.store.get(this.#key(nonce, 0));
     if (!value) return false;
     const [hash, key] = JSON.parse(value);
     const ending = JSON.parse((await this.store.get(moved(key, 1))) ?? "{}");
-    return ending.hash === hash && "blockNumber" in ending && this.#has(key, hash);
+    const stands = "blockNumber" in ending && (ending.recovery ?? 0) === recovery;
+    return ending.hash === hash && stands && this.#has(key, hash);
   }
 
   /** Whether `pay` would find the attempt, by reading its payment's records from the first. */
