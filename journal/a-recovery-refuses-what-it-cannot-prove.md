@@ -101,4 +101,11 @@ A forced ledger has kept its log, where the fence stops all that is unlisted. So
 ## What remains
 
 - Bytes with no `acceptBefore` can run if they are sent again after the log and every record have lost them. So can those that [a full list](recording-refusals-at-the-seal.md) has no room for, with the operator's consent.
+- A final payment that the restored log lacks cannot be sent again once its `acceptBefore` has passed, so its payer must sign a new one. A model showed that with both client packages. We built none of the remedies below.
 - The list still grows at each search, so a refusal of a block that was rebuilt can be listed before the archive shows its rival.
+
+| Remedy for those bytes | What stands in its way |
+| --- | --- |
+| Let in whatever was signed for the lost period, unless it is listed | A node rejects late bytes with no record, and their wallet has then paid by another. Those would run. |
+| List each final hash that has an `acceptBefore` | The packages sign one into every payment. That is 4.8 MB a second of records at 150,000, and the list is full after two minutes at 1,500. It would also be the first entry that permits, so one rpc node's false record could make an expired payment. |
+| The same, from stored blocks that are checked against a proved header | That is safe, and is the one to build. It needs the lost blocks' bodies at the leader, a list that spans many blocks, and nodes that withhold `expired` until that list is final. |

@@ -4,12 +4,13 @@ import assert from "node:assert/strict";
 import { cpSync, readFileSync, statSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { acceptBefore } from "kestrel-client";
 import { createPublicClient, createWalletClient, http, publicActions } from "viem";
 import { GATEWAY, kestrel } from "../../examples/typescript/kestrel.ts";
 import { freePort } from "../clients/clients.ts";
 import { PAYEE } from "../clients/fixtures.ts";
 import { type Cluster, eventually } from "../devnet.ts";
-import { ask, kill, ready, signal, startChain, wallet, wipe, withdrawing } from "./chain.ts";
+import { ask, kill, ready, sign, signal, startChain, wallet, wipe, withdrawing } from "./chain.ts";
 import { knownIssues, need } from "./expected.ts";
 
 knownIssues("recovery", {
@@ -49,6 +50,22 @@ knownIssues("recovery", {
     };
     const sides = await Promise.all([chain.cluster, copy].map(acknowledges));
     assert.ok(!sides.every(Boolean), "both the originals and the copies acknowledged a transfer");
+  },
+
+  async "a final payment with an acceptBefore can be sent again after a restore"(t) {
+    const chain = await startChain(t);
+    await chain.pay(wallet(0));
+    await chain.backUp();
+    const beforeMs = Date.now() + 10_000;
+    const fields = { accessList: acceptBefore(beforeMs) };
+    need((await chain.pay(wallet(1), fields)).status === "finalized", "a final payment");
+    await sleep(beforeMs + 1000 - Date.now());
+    await chain.restore();
+    await chain.reopen();
+    await chain.pay(wallet(2));
+    const { raw } = await sign(wallet(1), fields);
+    const { error } = await ask(chain.url, "eth_sendRawTransaction", [raw]);
+    assert.ok(!error, error?.message);
   },
 
   async "a final payment that the archive has does not expire in a restore"(t) {
