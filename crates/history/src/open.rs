@@ -59,7 +59,7 @@ impl History {
             setup.archive.clone().map(|it| Remote::new(it, setup.may_upload)).transpose()?;
         let storage = Storage::new(setup.folder.clone(), remote);
         let Catalog { mut parts, archived_below, scrubbed_to, is_one_chain, unarchived } =
-            read_catalog(&setup)?;
+            read_catalog(&setup.folder, setup.chain)?;
         // A catalog that was copied from another node may name a part that only that node had.
         let lost = parts.iter().find(|it| unarchived.contains(&it.id) && !it.is_local(&storage));
         let archived_below = lost.map_or(archived_below, |it| it.blocks.start.min(archived_below));
@@ -137,7 +137,7 @@ impl History {
     }
 }
 
-fn read_catalog(Setup { folder, chain, .. }: &Setup) -> Result<Catalog> {
+pub(crate) fn read_catalog(folder: &Path, chain: BlockHash) -> Result<Catalog> {
     let path: &Path = &folder.join(catalog::FILE);
     let sealed = match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Catalog::default()),

@@ -2,7 +2,12 @@
 //!
 //! It needs only the node's files, so it also works while an alarm has stopped the node.
 
-use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use kestrel_history::{BlockFiles, HistoryError, StoredBlock};
 use kestrel_net::{CallError, blocking};
@@ -24,6 +29,8 @@ const REPORTED_FILE: &str = "undone-refusals";
 /// A reply has the newest blocks up to these bounds, and Harrowgate sees that the rest are missing.
 const MOST_BLOCKS: usize = 1 << 19;
 const MOST_HASHES: usize = 2 * Amendment::MAX_REFUSED;
+/// The review waits meanwhile, so the blocks that have left the window get only this long.
+const ARCHIVE_TIME: Duration = Duration::from_secs(60);
 
 /// The last request for stored blocks, and its reply once that is ready.
 type Job = Option<(ReadStoredRefusals, Option<StoredRefusals>)>;
@@ -74,20 +81,45 @@ fn read_stored(node: &Node, call: &ReadStoredRefusals) -> StoredRefusals {
     let reported = std::fs::read(node.data_dir.join(REPORTED_FILE)).unwrap_or_default();
     let reported = reported.as_chunks().0.iter().map(TxHash::from).collect();
     let mut stored = StoredRefusals { blocks: Vec::new(), reported };
-    folders.into_iter().rev().for_each(|folder| add_blocks(folder, call, &mut stored));
+    let mut archive_time = ARCHIVE_TIME;
+    for folder in folders.into_iter().rev() {
+        add_blocks(&files_of(node, folder), call, &mut archive_time, &mut stored);
+    }
     stored
 }
 
+/// Blocks that cannot be read stay a gap.
+fn files_of(node: &Node, folder: PathBuf) -> BlockFiles {
+    let with_archive = || -> anyhow::Result<_> {
+        let open = |archive| BlockFiles::with_archive(folder.clone(), node.genesis.hash, archive);
+        Ok(node.open_archive()?.map(open).transpose()?)
+    };
+    let files =
+        with_archive().inspect_err(|error| tracing::warn!(%error, "cannot read old blocks"));
+    files.ok().flatten().unwrap_or_else(|| BlockFiles::new(folder))
+}
+
 /// It leaves out a block that it cannot read.
-fn add_blocks(folder: PathBuf, call: &ReadStoredRefusals, stored: &mut StoredRefusals) {
-    let (files, mut blocks) = (BlockFiles::new(folder), Vec::new());
+fn add_blocks(
+    files: &BlockFiles,
+    call: &ReadStoredRefusals,
+    archive_time: &mut Duration,
+    stored: &mut StoredRefusals,
+) {
+    let (numbers, mut blocks) = (call.first_block..call.last_block.saturating_add(1), Vec::new());
+    let mut last = None::<Instant>;
+    let archived = files.archived_backwards(numbers.clone()).take_while(|_| {
+        let spent = last.replace(Instant::now()).map_or(Duration::ZERO, |it| it.elapsed());
+        *archive_time = archive_time.saturating_sub(spent);
+        !archive_time.is_zero()
+    });
     let mut count: usize = stored.blocks.iter().map(|(_, hashes)| hashes.len()).sum();
     let mut copies = Copies::default();
-    for block in files.backwards(call.first_block..call.last_block.saturating_add(1)) {
+    for block in files.backwards(numbers).chain(archived) {
         if count > MOST_HASHES || stored.blocks.len() + blocks.len() >= MOST_BLOCKS {
             break;
         }
-        match copies.refusals_in(&files, &block) {
+        match copies.refusals_in(files, &block) {
             Ok(hashes) => {
                 count += hashes.len();
                 blocks.push((link(&block.summary.header, block.summary.end), hashes));

@@ -603,6 +603,24 @@ async fn stored_blocks_stand_in_for_entries() {
     assert_eq!(outcome(&chain.net.client, chain.send(&payment).await).await.status, "finalized");
 }
 
+#[tokio::test]
+async fn a_block_that_has_left_the_window_stands_in_for_its_entry() {
+    let mut chain = Chain::start(&["--retain", "30s"]).await;
+    chain.refuse().await;
+    let hash = alloy_primitives::keccak256(&chain.withdrawal);
+    let number = outcome(&chain.net.client, hash).await.block_number.unwrap().to();
+    until_stored(&chain.net).await;
+    let files = kestrel_history::BlockFiles::new(chain.net.node(RPC).data_dir.join("history"));
+    let has_left = async || files.backwards(number..number + 1).next().is_none().then_some(());
+    eventually("its file dropped", has_left).await;
+    chain.net.kill(RPC).await;
+    remove_all(&chain.net, ENTRIES);
+    fs::remove_dir_all(chain.net.node(RPC).data_dir.join(journal::FOLDER)).unwrap();
+    chain.restore_without(&[]).await;
+    chain.reopen(&[ACCEPT]).await.succeeded();
+    chain.assert_stays_refused().await;
+}
+
 /// The first transaction reverts until `PAYEE` has been paid, and the second always does.
 async fn a_revert_never_becomes_a_success(has_entries: bool) {
     let mut chain = Chain::start(&[]).await;
@@ -729,6 +747,17 @@ async fn a_caught_payment_that_was_repeated_under_its_id_is_made_once_after_a_re
 
 #[tokio::test]
 async fn more_refusals_than_a_block_can_list_need_consent_and_the_newest_are_kept() {
+    a_refusal_outlasts_a_flood(0).await;
+}
+
+/// This is a known issue. The list has no room for it, and the restored log lacks it.
+#[tokio::test]
+#[should_panic(expected = "it is finalized")]
+async fn a_later_flood_pushes_no_refusal_off_the_list() {
+    a_refusal_outlasts_a_flood(3_600).await;
+}
+
+async fn a_refusal_outlasts_a_flood(later_s: u64) {
     let mut chain = Chain::start(&[]).await;
     pay_once_ready(&chain.net).await;
     let folder = chain.net.node(RPC).data_dir.join(journal::FOLDER);
@@ -738,7 +767,8 @@ async fn more_refusals_than_a_block_can_list_need_consent_and_the_newest_are_kep
     chain.refuse().await;
     chain.net.stop().await;
 
-    // An older block, of yet another lost history, refused a flood.
+    // A block of yet another lost history refused a flood.
+    sealed.block.timestamp_s += later_s;
     (sealed.history.forced_s, sealed.block.hash) = (1, B256::repeat_byte(1));
     let refused = (0..Amendment::MAX_REFUSED).map(|it| U256::from(it).into()).collect();
     let (recorder, work) = Recorder::open(folder, None).unwrap();
