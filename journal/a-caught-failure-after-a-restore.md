@@ -24,7 +24,7 @@ Only the last was built.
 
 We first gave the bug up for the fourth row's reasons. What we had missed is that **the record is no rule of the chain.** Only the comparison is, so a node may leave out whatever has plainly been paid.
 
-- **What is left out.** A transaction that ran no code, a call of the gateway, and a token's `transfer` or `transferFrom` that logged just its `Transfer`. A token that returns `false` logs nothing, and so gets a digest.
+- **What is left out.** A transaction that ran no code, as its gas shows or, with a memo, its work; a call of the gateway; and a token's `transfer` or `transferFrom` that logged just its `Transfer`. A token that returns `false` logs nothing, and so gets a digest.
 - **What the digest covers.** It has a checksum of the accounts whose coin moved, which execution already collects for blocked wallets, and which fits a receipt's padding. It has each event's address and topics. It has the data of a `Transfer` and of the gateway's events, and of any other only which words are zero. So a flag or an amount that was zero counts, and a time or a price of gas does not.
 - **Where it goes.** A tag, half of the hash and ten bytes of digest make one entry of the existing list, so no format changed. Refusals get the room first. Calls get what is left, less a quarter of the list, and the oldest blocks' come first, since a grant starts there. A block whose calls do not fit is not granted, and `reopen` names the gap.
 

@@ -102,6 +102,7 @@ A forced ledger has kept its log, where the fence stops all that is unlisted. So
 
 - Bytes with no `acceptBefore` can run if they are sent again after the log and every record have lost them. So can those that [a full list](recording-refusals-at-the-seal.md) has no room for, with the operator's consent.
 - A final payment that the restored log lacks cannot be sent again once its `acceptBefore` has passed, so its payer must sign a new one. A model showed that with both client packages. We built none of the remedies below.
+- On a chain with no limit whose log is silent at the reopening, the fence goes by Harrowgate's clock. If the log's is further ahead than the outage was long, its last records pass the fence, and only the list stops them. If it is behind, new payments expire until it gets there.
 - The list still grows at each search, so a refusal of a block that was rebuilt can be listed before the archive shows its rival.
 
 | Remedy for those bytes | What stands in its way |

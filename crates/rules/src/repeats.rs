@@ -14,6 +14,7 @@ use kestrel_protocol::{
     undone::{Effects, as_reverted, with_effects},
 };
 
+use crate::meter::{self, Work, weights};
 use crate::{Receipt, Tx, evm};
 
 /// ERC-20's event `Transfer`, and the selectors of `transfer` and `transferFrom`.
@@ -27,20 +28,30 @@ pub fn record(tx: &Tx, receipt: &Receipt) -> Option<TxHash> {
     if !receipt.success {
         return Some(as_reverted(tx.hash));
     }
-    let is_plain = receipt.gas_used == evm::TRANSFER_GAS || has_paid(&tx.envelope()?, receipt);
+    let is_plain = receipt.gas_used == evm::TRANSFER_GAS || has_paid(tx, receipt)?;
     (!is_plain).then(|| with_effects(tx.hash, effects(&receipt.logs, receipt.parties)))
 }
 
 /// Whether it ran no code, called the gateway, or had a token transfer as it asked.
-fn has_paid(tx: &TxEnvelope, Receipt { gas_used, logs, .. }: &Receipt) -> bool {
-    let Some(to) = tx.to() else { return false };
-    match &logs[..] {
-        [] => *gas_used == evm::initial_gas(tx).initial_total_gas(),
+fn has_paid(tx: &Tx, receipt: &Receipt) -> Option<bool> {
+    let (bytes, tx) = (tx.raw.len(), tx.envelope()?);
+    Some(tx.to().is_some_and(|to| match &receipt.logs[..] {
+        [] => has_run_no_code(&tx, bytes, receipt),
         [log] if log.address == to && is_transfer(log) => {
             tx.function_selector().is_some_and(|it| TRANSFER_SELECTORS.contains(it))
         }
         _ => to == gateway::ADDRESS,
-    }
+    }))
+}
+
+/// A memo can raise the gas to a floor that would hide a cheap call, and then only the work tells.
+fn has_run_no_code(tx: &TxEnvelope, bytes: usize, receipt: &Receipt) -> bool {
+    let initial = evm::initial_gas(tx);
+    let listed = tx.access_list().into_iter().flat_map(|it| it.iter());
+    let listed: Work = listed.map(|it| (1 + it.storage_keys.len() as Work) * meter::LISTED).sum();
+    let works = [false, true].map(|it| meter::payment(it) + listed + weights::transaction(bytes));
+    receipt.gas_used == initial.initial_total_gas()
+        || (receipt.gas_used == initial.floor_gas() && works.contains(&receipt.work))
 }
 
 fn is_transfer(log: &Log) -> bool {

@@ -120,7 +120,9 @@ impl World {
         list.amendments.split_off(&number);
         list.amendments.insert(number, Amendment { refused: refused.into(), ..due });
         list.deadlines.spared_to = spared_to;
-        list.deadlines.fence_ms = machine.heartbeat().time_ms.max(self.log.clock.now_ms);
+        let has_limit = machine.deadlines().is_some_and(|it| it.limit.within_ms.is_some());
+        list.deadlines.fence_ms =
+            if has_limit { machine.heartbeat().time_ms } else { self.log.clock.now_ms };
         list.deadlines.refused_before = all_refused;
         list.deadlines.inherit(&lost.promises.list.deadlines);
         list.follow(Cause::Other, &self.ledger);

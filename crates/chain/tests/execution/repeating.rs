@@ -114,6 +114,19 @@ fn only_a_call_that_could_hide_a_failure_takes_room_in_the_list() {
     let (_, records) = run(&mut chain, &[payout(probe, true)]);
     assert!(records.iter().all(|it| effects_in(it).is_some()) && records.len() == 1);
     assert_eq!(run(&mut chain, &payments(2)), (vec![true; 4], BTreeSet::new()));
+    // Each pays the floor for its data.
+    let memo = |nonce, to: Address, is_timed: bool| {
+        let mut tx = unsigned(nonce, to.into(), 1, vec![7; 400]);
+        tx.access_list.0.extend(is_timed.then(|| accept_before_entry(u64::MAX)));
+        WALLETS[0].sign(tx)
+    };
+    let memos =
+        [memo(6, PAYEE, false), memo(7, PAYEE, true), memo(8, Address::repeat_byte(9), true)];
+    assert_eq!(run(&mut chain, &memos), (vec![true; 3], BTreeSet::new()));
+    let mut cheap = probe::run(9, probe, Vec::new());
+    cheap.input = [&cheap.input[..], &[7; 400]].concat().into();
+    let (results, records) = run(&mut chain, &[WALLETS[0].sign(cheap)]);
+    assert_eq!((results, records.len()), (vec![true], 1));
 }
 
 #[test]

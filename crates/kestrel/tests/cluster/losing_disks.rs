@@ -25,8 +25,8 @@ const PAYEE: Address = Address::repeat_byte(0xaa);
 struct Confirmed {
     accepted: Vec<B256>,
     allocations: Vec<B256>,
-    /// Those of `accepted` that were not final when a review ended, and so may be refused.
-    in_flight: Vec<B256>,
+    /// Those of `accepted` that the end of a review may have refused, and with what reason.
+    excused: Vec<(B256, &'static str)>,
 }
 
 struct Scene {
@@ -51,19 +51,14 @@ async fn keep_busy(client: Client, key: B256, confirmed: Arc<Mutex<Confirmed>>) 
     }
 }
 
-fn start_load(net: &Devnet, confirmed: &Arc<Mutex<Confirmed>>) -> JoinSet<()> {
-    DEV_KEYS[1..4]
-        .iter()
-        .map(|key| keep_busy(net.client.clone(), *key, confirmed.clone()))
-        .collect()
-}
-
 impl Scene {
     async fn start(role: Role) -> Self {
         let (ledgers, logs) = if role == Role::Ledger { ("5", "1") } else { ("1", "5") };
         let net = Devnet::start(&["--ledgers", ledgers, "--logs", logs, "--confirmers", "1"]).await;
-        let confirmed = Arc::default();
-        let load = start_load(&net, &confirmed);
+        let (confirmed, mut load) = (Arc::default(), JoinSet::new());
+        for key in &DEV_KEYS[1..4] {
+            load.spawn(keep_busy(net.client.clone(), *key, Arc::clone(&confirmed)));
+        }
         pay(&net.client, DEV_KEYS[0], PAYEE).await;
         let leader = net.leader(role).await;
         let mut replicas: Vec<_> =
@@ -133,29 +128,33 @@ impl Scene {
         eventually(&format!("the status `{words}`"), says).await;
     }
 
-    /// The load pauses meanwhile, so that it is known which payments the review may refuse.
-    async fn reopen(&mut self) {
+    /// The review may expire only what was not final. That takes its sender's later payments with it, also
+    /// those that are signed before the sender has heard.
+    async fn reopen(&self) {
         self.until_status_says("`kestrel operator reopen`").await;
-        self.load.shutdown().await;
-        let accepted = self.confirmed.lock().unwrap().accepted.clone();
-        for hash in accepted {
+        let (accepted, mut were_final) =
+            (|| self.confirmed.lock().unwrap().accepted.clone(), Vec::new());
+        for hash in accepted() {
             let ask = async || {
                 self.net.client.rpc("kestrel_getTransactionStatus", json!([hash])).await.ok()
             };
             let report: Value = eventually("a status", ask).await;
-            if report["status"] != "finalized" {
-                self.confirmed.lock().unwrap().in_flight.push(hash);
-            }
+            were_final.extend((report["status"] == "finalized").then_some(hash));
         }
         crate::restoring::reopen_without_consent(&self.net).await;
+        let excuse = |reason| {
+            let open = accepted().into_iter().filter(|it| !were_final.contains(it));
+            self.confirmed.lock().unwrap().excused.extend(open.map(|hash| (hash, reason)));
+        };
+        excuse("expired");
         self.go_on().await;
-        self.load = start_load(&self.net, &self.confirmed);
+        excuse("earlier_transaction_refused");
     }
 
     async fn nothing_is_lost(mut self) {
         self.net.leader(self.role).await;
         self.load.shutdown().await;
-        let Confirmed { accepted, allocations, in_flight } = self.confirmed.lock().unwrap().clone();
+        let Confirmed { accepted, allocations, excused } = self.confirmed.lock().unwrap().clone();
         let client = &self.net.client;
         for id in allocations {
             let token = &client.cluster.banks[0].token;
@@ -165,11 +164,8 @@ impl Scene {
         }
         for hash in accepted {
             let ended = outcome(client, hash).await;
-            let is_fenced = in_flight.contains(&hash)
-                && matches!(
-                    ended.reason.as_deref(),
-                    Some("expired" | "earlier_transaction_refused")
-                );
+            let is_fenced =
+                excused.iter().any(|it| it.0 == hash && ended.reason.as_deref() == Some(it.1));
             assert!(ended.status == "finalized" || is_fenced, "{hash}: {:?}", ended.reason);
         }
         pay(client, DEV_KEYS[0], PAYEE).await;

@@ -152,6 +152,7 @@ async fn undo_a_refusal(reopens_before_emptying: bool) {
     until_logged(&net, &LEDGERS, "the record of the undone blocks has no known gap").await;
     if reopens_before_emptying {
         // The recovery may have undone an activation, which every node must then agree to again.
+        // The restart only makes sure that the process which answers has started with its alarm.
         for name in ["builder-1", "verifier-1"] {
             let alarm = net.node(name).data_dir.join("alarm.json");
             eventually("its alarm", async || fs::metadata(&alarm).ok()).await;

@@ -31,7 +31,7 @@ pub struct Flags {
 pub struct Shown {
     pub history: Recovery,
     pub gaps: GapsName,
-    /// The last that has a record. A forced log has none.
+    /// The last that has a record. A forced log has none, and nor has a search that failed.
     pub last_block: Option<u64>,
 }
 
@@ -78,5 +78,29 @@ impl Consent {
         let shown = || self.last_shown.filter(|it| it.history == found.history)?.last_block;
         let block = self.flags.confirm_end.and_then(|named| named.or_else(shown));
         block.is_some() && block <= found.last_block
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flags_with_no_value_cover_only_the_block_and_the_gaps_that_this_review_has_shown() {
+        let history = Recovery { generation: 1, forced_s: 5 };
+        let found = Shown { history, gaps: GapsName::ZERO, last_block: Some(9) };
+        let covers = |last_shown| {
+            let flags = Flags { confirm_end: Some(None), accept_lost_refusals: Some(Vec::new()) };
+            let consent = Consent { flags, file: PathBuf::new(), last_shown };
+            (consent.confirms(found), consent.accepts(found))
+        };
+        assert_eq!([None, Some(found)].map(covers), [(false, false), (true, true)]);
+        let at = |last_block| covers(Some(Shown { last_block, ..found }));
+        assert_eq!(
+            [None, Some(8), Some(10)].map(at),
+            [(false, false), (true, false), (false, false)]
+        );
+        assert_eq!(covers(Some(Shown { gaps: GapsName::repeat_byte(1), ..found })), (true, false));
+        assert_eq!(covers(Some(Shown { history: Recovery::default(), ..found })), (false, false));
     }
 }

@@ -95,8 +95,7 @@ pub async fn check_expiries(net: &Net, consent: &Consent) -> anyhow::Result<Expi
 /// that the operator has not accepted. It returns the last search's findings.
 pub async fn check(net: &Net, review: Recovery, consent: &Consent) -> anyhow::Result<Findings> {
     let (started, mut findings) = (Instant::now(), Findings::default());
-    let shown =
-        |it: &Findings| Shown { history: review, gaps: it.name(), last_block: Some(it.last.0) };
+    let mut shown = Shown { history: review, gaps: findings.name(), last_block: None };
     let problems = loop {
         findings = match search(net, review, started).await {
             Ok(Some(findings)) => findings,
@@ -107,7 +106,8 @@ pub async fn check(net: &Net, review: Recovery, consent: &Consent) -> anyhow::Re
             }
         };
         let Findings { listed, ref gaps, last, granted, .. } = findings;
-        let is_expected = consent.accepts(shown(&findings)) || consent.would_accept();
+        let found = Shown { gaps: findings.name(), last_block: Some(last.0), ..shown };
+        let is_expected = consent.accepts(found) || consent.would_accept();
         if gaps.is_empty()
             || (is_expected && !awaits_a_node(gaps, started))
             || started.elapsed() >= STARTING_WAIT
@@ -122,11 +122,11 @@ pub async fn check(net: &Net, review: Recovery, consent: &Consent) -> anyhow::Re
                 );
             }
             println!("The last block that has a record is {}.", last.0);
+            shown = found;
             break gaps.iter().map(Gap::to_string).collect();
         }
         sleep(POLL).await;
     };
-    let shown = shown(&findings);
     if consent.accepts(shown) || (problems.is_empty() && consent.confirms(shown)) {
         if !problems.is_empty() {
             eprintln!("warning: {}.", may_be_lost(&problems));
