@@ -390,6 +390,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A forced recovery that lost nothing reordered blocks](bugs/a-forced-recovery-reordered-blocks.md)
 - [A forced replica that died was outvoted by the history that was given up](bugs/a-forced-replica-was-outvoted.md)
 - [A restore dropped the blocking of a former account for fees](bugs/a-former-fee-account-went-free.md)
+- [A front waited for good for a fence that the chain had forgotten](bugs/a-front-waited-for-a-forgotten-fence.md)
 - [A held send said "accepted" after a recovery had lost it](bugs/a-held-send-outlived-its-acceptance.md)
 - [A backup that was killed between its renames blocked the next](bugs/a-killed-backup-blocked-the-next.md)
 - [A forced start that was killed half way beat a later order](bugs/a-killed-forced-start-beat-a-later-order.md) (overturned by: The fix: [one-way-to-recover](one-way-to-recover.md))
@@ -404,6 +405,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A private chain could stay shut for good after a restore, and `status` passed](bugs/a-private-chain-stayed-shut-after-a-restore.md)
 - [A reclaimed token was acknowledged before the archive had it](bugs/a-reclaimed-token-was-answered-before-its-upload.md)
 - [A recovery without the archive stopped no old hosts](bugs/a-recovery-without-the-archive-stopped-nobody.md) (overturned by: [the lease](a-lease-from-the-archive.md), which replaces this guard)
+- [A refusal of release 0.5.0 ran after a restore, once its block had left the window](bugs/a-refusal-that-had-left-the-window-ran.md)
 - [A restore's plan took rejected commits for blocks](bugs/a-rejected-commit-counted-as-a-block.md)
 - [A repeated forced start put the ledger's numbers days ahead](bugs/a-repeated-forced-start-put-the-numbers-ahead.md)
 - [A restore applied refused writes, and lost every later block](bugs/a-replay-without-the-first-tokens.md)
@@ -479,6 +481,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [The archive could not prove its last commit](bugs/the-archive-could-not-prove-its-last-commit.md)
 - [Any segment with the right end was taken at the boundary with 0.1.0](bugs/the-boundary-with-the-first-release.md)
 - [The carry-over guessed the results of lost acts](bugs/the-carry-over-guessed-results.md)
+- [The fence refused final payments behind a nonce that had been mended](bugs/the-fence-refused-final-payments-behind-a-mended-nonce.md)
 - [The index of wallets waited for good for a lost archive](bugs/the-index-of-wallets-waited-for-a-lost-archive.md)
 - [The second store got nothing while the first was away](bugs/the-second-store-got-nothing-while-the-first-was-away.md)
 - [The second store had no records of refusals](bugs/the-second-store-had-no-refusals.md)

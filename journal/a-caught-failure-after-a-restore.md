@@ -24,8 +24,8 @@ Only the last was built.
 
 We first gave the bug up for the fourth row's reasons. What we had missed is that **the record is no rule of the chain.** Only the comparison is, so a node may leave out whatever has plainly been paid.
 
-- **What is left out.** A transaction that ran no code, as its gas shows or, with a memo, its work; a call of the gateway; and a token's `transfer` or `transferFrom` that logged just its `Transfer`. A token that returns `false` logs nothing, and so gets a digest.
-- **What the digest covers.** It has a checksum of the accounts whose coin moved, which execution already collects for blocked wallets, and which fits a receipt's padding. It has each event's address and topics. It has the data of a `Transfer` and of the gateway's events, and of any other only which words are zero. So a flag or an amount that was zero counts, and a time or a price of gas does not.
+- **What is left out.** A transaction that ran no code, as its gas shows or, with a memo, its work; a call of the gateway; and a token's `transfer` or `transferFrom` that logged just its `Transfer`. A token that returns `false` logs nothing, and so gets a digest. So does a call with no coin to an account that has no code yet, which a model showed to pay once it had.
+- **What the digest covers.** It has a checksum of the accounts whose coin moved, which execution already collects for blocked wallets, and of each amount that its code paid. That fits a receipt's padding. We first left the amounts out, and a model showed a batch that had failed to pay 100 and paid 5 to one payee, and paid the 100 in its second run. It has each event's address and topics. It has the data of a `Transfer` and of the gateway's events, and of any other only which words are zero. So a flag or an amount that was zero counts, and a time or a price of gas does not.
 - **Where it goes.** A tag, half of the hash and ten bytes of digest make one entry of the existing list, so no format changed. Refusals get the room first. Calls get what is left, less a quarter of the list, and the oldest blocks' come first, since a grant starts there. A block whose calls do not fit is not granted, and `reopen` names the gap.
 
 ## Failing without a refusal
@@ -57,6 +57,7 @@ A replay runs each failed transaction twice.
 A final call now fails after a restore if its events would differ, as when a swap follows one that was lost. Such a block is no longer a valid Ethereum block, so an outside EVM needs the receipts to replay it.
 The list holds 196,608 calls, which is 33 minutes of lost history at 100 a second.
 
-**What is not compared.** A payment that only changes storage, and logs nothing that differs. The amount of coin, if the same accounts move some both times. Calls that an earlier release recorded, or whose record only a stored block stands in for.
+**What is not compared.** A payment that only changes storage, and logs nothing that differs. Calls that an earlier release recorded, or whose record only a stored block stands in for.
+The records of `709bc6a5` lack reverts too, and nothing tells them from new ones. So if the restored head is from before version 7, a review always reads the rpc nodes' stored blocks, which show the reverts. With no such disk those can still succeed.
 
 **Tests.** `repeating` in the tests of execution, and `a_call_that_had_caught_an_inner_failure_pays_nobody_after_a_restore` on real processes, which was an expected failure.

@@ -94,7 +94,10 @@ impl Index {
     /// Whether this run would succeed in a way that its first did not.
     pub(crate) fn forbids(&self, tx: &Tx, executed: &Executed) -> bool {
         let effects = || {
-            repeats::effects(&executed.logs, repeats::sum_of_parties(tx.sender, &executed.parties))
+            repeats::effects(
+                &executed.logs,
+                repeats::sum_of_coin(tx.sender, &executed.parties, executed.payouts),
+            )
         };
         let differ = |first: &Option<Effects>| *first != Some(effects());
         executed.success
@@ -137,15 +140,18 @@ impl Index {
 /// Those besides its sender whose authorization a transaction carries, or whose coin it moves.
 pub(crate) type Parties = SmallVec<[Address; 1]>;
 
-/// Who paid and who was paid. Balances would not show coin that only passed through an account.
+/// Who paid whom how much. Balances would not show coin that only passed through an account.
 /// revm's journal does, and has dropped whatever was reverted.
-pub(crate) fn payers_and_payees(journal: &[JournalEntry]) -> impl Iterator<Item = Address> {
-    let payments = journal.iter().filter_map(|entry| match *entry {
+pub(crate) fn payments(journal: &[JournalEntry]) -> impl Iterator<Item = ([Address; 2], U256)> {
+    journal.iter().filter_map(|entry| match *entry {
         JournalEntry::BalanceTransfer { from, to, balance }
         | JournalEntry::AccountDestroyed {
             address: from, target: to, had_balance: balance, ..
-        } => (!balance.is_zero() && from != to).then_some([from, to]),
+        } => (!balance.is_zero() && from != to).then_some(([from, to], balance)),
         _ => None,
-    });
-    payments.flatten()
+    })
+}
+
+pub(crate) fn payers_and_payees(journal: &[JournalEntry]) -> impl Iterator<Item = Address> {
+    payments(journal).flat_map(|(parties, _)| parties)
 }

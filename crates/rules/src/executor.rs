@@ -109,6 +109,8 @@ pub struct Executed {
     /// Whether the sender's nonce rose by more than the transaction's own.
     pub(crate) spent_further_nonces: bool,
     pub(crate) parties: Parties,
+    /// The wrapping sum of [`payout`](crate::repeats::payout) over the coin that its code paid.
+    pub payouts: u32,
 }
 
 /// All that the rules need of a [plain](Executed::is_plain) result.
@@ -119,6 +121,7 @@ pub struct Plain {
     pub logs: Vec<Log>,
     /// The one account besides its sender whose coin it moved.
     pub payee: Option<Address>,
+    pub payouts: u32,
 }
 
 impl Executed {
@@ -133,13 +136,13 @@ impl Executed {
     /// For one that [is plain](Self::is_plain). `None` if it moved the coin of several.
     #[inline(always)]
     pub fn into_plain(self) -> Option<Plain> {
-        let Self { success, gas_used, work, logs, parties, .. } = self;
+        let Self { success, gas_used, work, logs, parties, payouts, .. } = self;
         let payee = match parties[..] {
             [] => None,
             [payee] => Some(payee),
             _ => return None,
         };
-        Some(Plain { success, gas_used, work, logs, payee })
+        Some(Plain { success, gas_used, work, logs, payee, payouts })
     }
 
     /// A payment between two accounts with no code. The caller records each balance that it changed.

@@ -28,9 +28,9 @@ use revm::interpreter::interpreter_types::{Jumps, LoopControl};
 use revm::interpreter::{FrameInput, Gas, InstructionResult};
 use revm::state::EvmState;
 
-use crate::blocked::{Parties, payers_and_payees};
+use crate::blocked::{Parties, payers_and_payees, payments};
 use crate::evm::Evm;
-use crate::{Executed, NotExecuted};
+use crate::{Executed, NotExecuted, repeats};
 use weights::Operands;
 
 /// Nanoseconds of one core, on the machine where the [`weights`] were measured.
@@ -60,11 +60,12 @@ pub fn run<DB: Database<Error = Infallible>>(
     tip: Tip,
 ) -> Result<Executed, NotExecuted> {
     let (left, accounts, code) = (Cell::new(limit), Cell::new(1), RefCell::default());
-    let (instructions, parties, database) = Default::default();
-    let mut meter = Meter { left, instructions, accounts, code, parties, tip, database };
+    let (instructions, parties, payouts, database) = Default::default();
+    let mut meter = Meter { left, instructions, accounts, code, parties, payouts, tip, database };
     match meter.run(evm) {
         Ok(result) => {
             let mut executed = Executed::new(result, limit - meter.left.get());
+            executed.payouts = meter.payouts.get();
             executed.parties = meter.parties.into_inner();
             Ok(executed)
         }
@@ -93,6 +94,7 @@ struct Meter<DB> {
     /// The hashes of the code that has been loaded, and its total length.
     code: RefCell<(B256Set, u64)>,
     parties: RefCell<Parties>,
+    payouts: Cell<u32>,
     tip: Tip,
     database: std::marker::PhantomData<DB>,
 }
@@ -128,6 +130,12 @@ impl<DB: Database<Error = Infallible>> Handler for Meter<DB> {
                     self.charge(writes(&journal.state))?;
                     let others = payers_and_payees(&journal.journal).filter(|it| *it != sender);
                     self.parties.borrow_mut().extend(others);
+                    // The transaction's own value comes first, and is the same in every run.
+                    let tx = &evm.ctx.tx;
+                    let has_value = !tx.value.is_zero() && tx.kind.to() != Some(&sender);
+                    let payouts = payments(&journal.journal).skip(has_value.into());
+                    let terms = payouts.map(|([_, to], amount)| repeats::payout(to, amount));
+                    self.payouts.set(terms.fold(0, u32::wrapping_add));
                     return Ok(result);
                 }
             }

@@ -13,7 +13,7 @@ use kestrel_protocol::{
 };
 
 use crate::meter::{Work, weights};
-use crate::repeats::sum_of_parties;
+use crate::repeats::sum_of_coin;
 use crate::tx::Summary;
 use crate::{BlockEnv, Boundary, Chunked, CrossBlockState, Executed, Tx};
 
@@ -26,8 +26,8 @@ pub struct Receipt {
     pub logs: Vec<Log>,
     /// All that it cost to run and to include. No root covers this.
     pub work: Work,
-    /// A checksum of the accounts whose coin it moved, which no log shows. No root covers this either.
-    pub parties: u32,
+    /// A checksum of the coin that it moved, which no log shows. No root covers this either.
+    pub coin: u32,
 }
 
 impl Receipt {
@@ -95,11 +95,11 @@ impl Body {
     }
 
     pub(crate) fn include(&mut self, tx: &Arc<Tx>, executed: Executed, legs: Option<TxLegs>) {
-        let Executed { success, gas_used, logs, work, parties, .. } = executed;
-        let parties = sum_of_parties(tx.sender, &parties);
+        let Executed { success, gas_used, logs, work, parties, payouts, .. } = executed;
+        let coin = sum_of_coin(tx.sender, &parties, payouts);
         let work = work + weights::transaction(tx.raw.len());
         let cumulative_gas_used = self.gas_used() + gas_used;
-        self.receipts.push(Receipt { success, gas_used, cumulative_gas_used, logs, work, parties });
+        self.receipts.push(Receipt { success, gas_used, cumulative_gas_used, logs, work, coin });
         self.txs.push(tx.clone());
         self.legs.extend(legs);
     }

@@ -29,13 +29,15 @@ pub fn record(tx: &Tx, receipt: &Receipt) -> Option<TxHash> {
         return Some(as_reverted(tx.hash));
     }
     let is_plain = receipt.gas_used == evm::TRANSFER_GAS || has_paid(tx, receipt)?;
-    (!is_plain).then(|| with_effects(tx.hash, effects(&receipt.logs, receipt.parties)))
+    (!is_plain).then(|| with_effects(tx.hash, effects(&receipt.logs, receipt.coin)))
 }
 
 /// Whether it ran no code, called the gateway, or had a token transfer as it asked.
 fn has_paid(tx: &Tx, receipt: &Receipt) -> Option<bool> {
     let (bytes, tx) = (tx.raw.len(), tx.envelope()?);
     Some(tx.to().is_some_and(|to| match &receipt.logs[..] {
+        // Data with no coin is a call, and its account may have code the next time.
+        [] if tx.value().is_zero() && !tx.input().is_empty() => false,
         [] => has_run_no_code(&tx, bytes, receipt),
         [log] if log.address == to && is_transfer(log) => {
             tx.function_selector().is_some_and(|it| TRANSFER_SELECTORS.contains(it))
@@ -58,18 +60,30 @@ fn is_transfer(log: &Log) -> bool {
     log.topics().first() == Some(&TRANSFER)
 }
 
-/// A checksum of the accounts besides `sender` whose coin a transaction moved, in any order.
+/// A term of [`Executed::payouts`](crate::Executed::payouts).
 #[inline(always)]
-pub(crate) fn sum_of_parties(sender: Address, parties: &[Address]) -> u32 {
-    let term = |it: &Address| u32::from_be_bytes([it[16], it[17], it[18], it[19]]) << 1 | 1;
-    parties.iter().filter(|it| **it != sender).map(term).fold(0, u32::wrapping_add)
+pub fn payout(to: Address, amount: U256) -> u32 {
+    #[cold]
+    fn term(to: Address, amount: U256) -> u32 {
+        let hash =
+            blake3::Hasher::new().update(&to[..]).update(&amount.to_be_bytes::<32>()).finalize();
+        u32::from_be_bytes(hash.as_bytes().as_chunks().0[0])
+    }
+    if amount.is_zero() { 0 } else { term(to, amount) }
 }
 
-/// It covers whose coin moved, and the events. Only those of payments count in full. Others may hold the
+/// A checksum of those, and of the accounts besides `sender` whose coin a transaction moved, in any order.
+#[inline(always)]
+pub(crate) fn sum_of_coin(sender: Address, parties: &[Address], payouts: u32) -> u32 {
+    let term = |it: &Address| u32::from_be_bytes([it[16], it[17], it[18], it[19]]) << 1 | 1;
+    parties.iter().filter(|it| **it != sender).map(term).fold(payouts, u32::wrapping_add)
+}
+
+/// It covers the coin that moved, and the events. Only those of payments count in full. Others may hold the
 /// time or the gas, which differ in any second run, so only which of their words are zero counts.
-pub(crate) fn effects(logs: &[Log], parties: u32) -> Effects {
+pub(crate) fn effects(logs: &[Log], coin: u32) -> Effects {
     let mut hasher = blake3::Hasher::new();
-    hasher.update(&parties.to_be_bytes());
+    hasher.update(&coin.to_be_bytes());
     for log in logs {
         let (topics, data) = (log.topics(), &log.data.data);
         hasher.update(&[topics.len() as u8]).update(&(data.len() as u64).to_be_bytes());

@@ -88,6 +88,24 @@ fn a_call_with_the_same_effects_succeeds_again_unless_it_is_listed_with_others_t
 }
 
 #[test]
+fn a_call_that_would_pay_the_same_payee_another_amount_fails() {
+    let ((mut lost, probe), (alice, bob)) = (with_probe(), alice_and_bob());
+    let fund = |amount| [bob.sign(unsigned(0, probe.into(), amount, Vec::new()))];
+    let pay =
+        |amount| Call { to: PAYEE, value: U256::from(amount), data: [].into(), mayFail: true };
+    let batch = probe::run(1, probe, vec![pay(100), pay(5)]);
+    let batch = [alice.sign(alloy_consensus::TxEip1559 { value: U256::ZERO, ..batch })];
+    run(&mut lost, &fund(5));
+    let records = run(&mut lost, &batch).1;
+    for (amount, paid) in [(5, 5), (100, 0)] {
+        let mut chain = restored(records.clone());
+        run(&mut chain, &fund(amount));
+        run(&mut chain, &batch);
+        assert_eq!(chain.head.account(PAYEE).balance, U256::from(paid));
+    }
+}
+
+#[test]
 fn every_kind_of_transaction_can_fail_again_and_spends_the_same_nonces() {
     let (probe, (alice, bob)) = (with_probe().1, alice_and_bob());
     let delegation = alice.sign(probe::delegate(1, bob, 0, probe));
@@ -127,6 +145,9 @@ fn only_a_call_that_could_hide_a_failure_takes_room_in_the_list() {
     cheap.input = [&cheap.input[..], &[7; 400]].concat().into();
     let (results, records) = run(&mut chain, &[WALLETS[0].sign(cheap)]);
     assert_eq!((results, records.len()), (vec![true], 1));
+    let mut early = unsigned(10, PAYEE.into(), 0, vec![7; 4]);
+    early.access_list.0.push(accept_before_entry(u64::MAX));
+    assert_eq!(run(&mut chain, &[WALLETS[0].sign(early)]).1.len(), 1, "it may get code later");
 }
 
 #[test]

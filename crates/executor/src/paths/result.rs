@@ -3,7 +3,7 @@
 use alloy_consensus::{Transaction, TxEnvelope};
 use alloy_primitives::{Address, B256, Log, U256};
 use kestrel_rules::meter::Work;
-use kestrel_rules::{BlockEnv, evm};
+use kestrel_rules::{BlockEnv, evm, repeats};
 use revm::interpreter::InitialAndFloorGas;
 
 use super::program::Path;
@@ -65,6 +65,7 @@ impl Path {
         let gas_used = evm::gas_used(initial, self.gas.spent, self.gas.refund);
         let mut executed = self.first.again(gas_used, logs);
         executed.work += Work::from(work_of_list);
+        executed.payouts = repeats::payout(sender, *self.payout.get(registers));
         let parties = [sender, self.contracts[0]];
         coin.settle(env, (parties, accounts), self.payout.get(registers).try_into().ok()?, executed)
     }

@@ -4,7 +4,7 @@ use alloy_primitives::Address;
 use kestrel_net::blocking;
 use kestrel_node::Node;
 use kestrel_protocol::{
-    BlockHash,
+    BlockHash, Fork,
     ledger::{Heartbeat, Recovery, ShowSignedHead},
     terms::{Handover, MAX_HANDOVERS},
     undone::BlockLink,
@@ -23,6 +23,8 @@ pub(super) struct Chain {
     head_history: Recovery,
     /// The history of the log that it was built on.
     pub head_log_forced_s: u64,
+    /// Whether an earlier release may have recorded the blocks after it, and so left their reverts out.
+    pub may_lack_reverts: bool,
     /// The end of the last review.
     reopened_ms: u64,
     /// The account for fees, and when the officers set it. That is as late as can be, if in this review.
@@ -44,7 +46,10 @@ impl Chain {
                 (account, it.renewed_keys(tables).contains(&KeyOf::Fees))
             });
             let set_ms = last_ms(|deed| deed.key_set() == Some(KeyOf::Fees));
-            let header = read_proposal(head.number, &tables).map(|it| it.header);
+            let proposal = read_proposal(head.number, &tables);
+            let may_lack_reverts =
+                proposal.as_ref().is_some_and(|it| !it.manifest.has(Fork::RevertsAreKept));
+            let header = proposal.map(|it| it.header);
             let (parent, timestamp_s) = header.map(|it| (it.parent_hash, it.timestamp)).unzip();
             let (parent, timestamp_s) = (parent.unwrap_or_default(), timestamp_s.unwrap_or(0));
             let (number, hash, end) = (head.number, head.hash, head.end);
@@ -56,6 +61,7 @@ impl Chain {
                     forced_s: recoveries.ledger_forced_s,
                 },
                 head_log_forced_s: recoveries.log_forced_s,
+                may_lack_reverts,
                 reopened_ms: last_ms(|deed| *deed == Deed::Reopened),
                 fees: (account, if is_renewed { u64::MAX } else { set_ms }),
                 replica,

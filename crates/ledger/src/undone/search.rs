@@ -117,7 +117,8 @@ impl<'a> Search<'a> {
         let (chain, unread) = self.read_sources(reported.unwrap_or(0)).await?;
         let (mut news, mut gaps, mut last) = self.collect(&chain).await;
         // Blocks of release 0.5.0 have no entries, and nor have those that every rpc node missed.
-        if let Some(last_block) = gaps.iter().chain(&unread).map(last_block_of).max() {
+        let lacking = gaps.iter().chain(&unread).map(last_block_of);
+        if let Some(last_block) = lacking.chain(chain.may_lack_reverts.then_some(u64::MAX)).max() {
             let (review, first_block) = (self.review, chain.head().number + 1);
             let call = ReadStoredRefusals { review, first_block, last_block };
             let reported = self.survivors.read_stored(net, &call, &self.evidence).await;
@@ -414,6 +415,17 @@ mod tests {
         }
         assert_eq!(news.whole_blocks, [BlockHash::repeat_byte(1)].into());
         assert!(news.hashes.contains(&call) && news.has_overflowed);
+    }
+
+    /// This is a known issue. After a restore the log lacks that refusal too, so its bytes can run.
+    #[test]
+    #[should_panic(expected = "it is not listed")]
+    fn a_later_flood_pushes_no_refusal_off_the_list() {
+        let mut news = News { room: Amendment::MAX_REFUSED, ..News::default() };
+        let flood = (1..=Amendment::MAX_REFUSED).map(|it| alloy_primitives::U256::from(it).into());
+        news.add_record(Some(BlockHash::repeat_byte(2)), flood.collect(), true);
+        news.add_record(Some(BlockHash::repeat_byte(1)), vec![TxHash::ZERO], true);
+        assert!(news.hashes.contains(&TxHash::ZERO), "it is not listed");
     }
 
     #[test]

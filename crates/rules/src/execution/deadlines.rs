@@ -87,6 +87,8 @@ impl<E: Executor> Execution<E> {
         let refusals = |nonce| self.cross_block.tombstones.count_at(tx.sender, nonce);
         self.cutoff.is_some()
             && self.env.has(Fork::RefusedNonceBlocks)
+            // Its first run may have had no cut-off, and so not this rule.
+            && !self.waits_to_run_again(tx)
             && refusals(tx.nonce - 1) > refusals(tx.nonce)
             && self.is_free(tx.sender, tx.nonce - 1)
     }

@@ -11,7 +11,7 @@ use kestrel_protocol::{Position, gateway};
 use super::{Execution, Phase};
 use crate::budgets::Funding;
 use crate::meter::{SMALL, Work, weights};
-use crate::repeats::sum_of_parties;
+use crate::repeats::sum_of_coin;
 use crate::{Executor, Plain, Receipt, Step, Tx};
 
 impl<E: Executor> Execution<E> {
@@ -27,7 +27,7 @@ impl<E: Executor> Execution<E> {
         let Some(plain) = may_be_plain.then(|| self.executor.execute_plain(tx)).flatten() else {
             return false;
         };
-        let Plain { success, gas_used, work, logs, payee } = plain;
+        let Plain { success, gas_used, work, logs, payee, payouts } = plain;
         if work > SMALL || payee.is_some_and(|payee| self.env.blocked.has(&payee)) {
             return false;
         }
@@ -39,8 +39,8 @@ impl<E: Executor> Execution<E> {
         let work = work + weights::transaction(tx.raw.len());
         self.count_plain(tx, gas_used, work);
         let cumulative_gas_used = self.body.gas_used() + gas_used;
-        let parties = sum_of_parties(tx.sender, payee.as_slice());
-        let receipt = Receipt { success, gas_used, cumulative_gas_used, logs, work, parties };
+        let coin = sum_of_coin(tx.sender, payee.as_slice(), payouts);
+        let receipt = Receipt { success, gas_used, cumulative_gas_used, logs, work, coin };
         self.body.receipts.push(receipt);
         self.body.txs.push(Arc::clone(tx));
         self.body.records.push(step.summary());

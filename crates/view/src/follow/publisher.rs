@@ -7,6 +7,7 @@ use std::{
 };
 
 use kestrel_node::Health;
+use kestrel_protocol::ManifestV2;
 use tokio::sync::oneshot;
 
 use crate::{
@@ -31,9 +32,9 @@ pub struct Publisher {
     pub caught_up: Option<oneshot::Sender<()>>,
 }
 
-fn cut_off_by(block: &kestrel_chain::Block) -> Option<u64> {
-    let manifest = block.manifest.v2()?;
-    Some(manifest.cutoff?.before_ms.min(manifest.end_ms))
+/// A head with no cut-off has passed any earlier fence, and nothing that it covers can be called expired.
+fn cut_off_by(head: &ManifestV2) -> u64 {
+    head.cutoff.map_or(head.end_ms, |it| it.before_ms.min(head.end_ms))
 }
 
 impl Publisher {
@@ -57,7 +58,7 @@ impl Publisher {
             sync.progress.set_executed(turn.executed_to);
             let passed_ms = match tracker.deadlines_mark_ms() {
                 // No mark shows while the log is being recovered, but the head has ended what it cut off.
-                0 => cut_off_by(&blocks.view().head().block).unwrap_or(0),
+                0 => blocks.view().head().block.manifest.v2().map_or(0, cut_off_by),
                 mark_ms => mark_ms,
             };
             sync.marks.end_turn(turn.mark, passed_ms, turn.is_at_rest);
@@ -100,5 +101,19 @@ impl Publisher {
         metrics::gauge!("kestrel_rpc_log_time_behind_seconds").set(behind_ms as f64 / 1e3);
         metrics::gauge!("kestrel_rpc_busy").set(u8::from(load.is_busy(now)));
         metrics::gauge!("kestrel_rpc_stalled").set(u8::from(reading.is_stalled(&blocks.params())));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_protocol::deadline::Cutoff;
+
+    use super::*;
+
+    #[test]
+    fn a_head_still_shows_that_it_has_passed_a_fence_once_blocks_no_longer_name_it() {
+        let fence = Some(Cutoff { before_ms: 5, spared: None });
+        let head = |cutoff| ManifestV2 { cutoff, end_ms: 40, ..ManifestV2::default() };
+        assert_eq!([fence, None].map(|it| cut_off_by(&head(it))), [5, 40]);
     }
 }

@@ -79,3 +79,21 @@ fn a_payment_that_was_still_behind_a_gap_in_the_last_lost_block_never_runs() {
     restored.drain();
     assert!(outcome(&restored, &early).is_err());
 }
+
+/// The fence gives the second run a cut-off, which the first did not have.
+#[test]
+fn a_final_payment_that_had_waited_behind_a_refusal_runs_again_on_a_chain_with_no_limit() {
+    let ([mut forced, mut lost], [first, early]) = ([(); 2].map(|()| idle(PROVERS)), payments());
+    let unfunded = Wallet::new(0).pay(0, Wallet::new(1).address, 1 << 126);
+    lost.post(0, unfunded.clone());
+    lost.drain();
+    assert_eq!(outcome(&lost, &unfunded), Err(Reason::InsufficientFunds));
+    lost.post(0, early.clone());
+    lost.post(500, first.clone());
+    lost.drain();
+    assert_eq!([&first, &early].map(|tx| outcome(&lost, tx)), [Ok(()); 2]);
+
+    forced.restore_after(&mut lost, 0.0);
+    forced.drain();
+    assert_eq!([&first, &early].map(|tx| outcome(&forced, tx)), [Ok(()); 2]);
+}

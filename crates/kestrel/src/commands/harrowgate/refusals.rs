@@ -117,8 +117,9 @@ pub async fn check(net: &Net, review: Recovery, consent: &Consent) -> anyhow::Re
             }
             if let Some(number) = granted {
                 println!(
-                    "Payments up to block {number} stand or run again. No later block has a whole record \
-                     and a proof of its commit, so every later payment expires, even one that was final."
+                    "Payments up to block {number} stand or run again, if the log still has them. No later \
+                     block has a whole record and a proof of its commit, so every later payment expires, \
+                     even one that was final."
                 );
             }
             println!("The last block that has a record is {}.", last.0);

@@ -747,17 +747,6 @@ async fn a_caught_payment_that_was_repeated_under_its_id_is_made_once_after_a_re
 
 #[tokio::test]
 async fn more_refusals_than_a_block_can_list_need_consent_and_the_newest_are_kept() {
-    a_refusal_outlasts_a_flood(0).await;
-}
-
-/// This is a known issue. The list has no room for it, and the restored log lacks it.
-#[tokio::test]
-#[should_panic(expected = "it is finalized")]
-async fn a_later_flood_pushes_no_refusal_off_the_list() {
-    a_refusal_outlasts_a_flood(3_600).await;
-}
-
-async fn a_refusal_outlasts_a_flood(later_s: u64) {
     let mut chain = Chain::start(&[]).await;
     pay_once_ready(&chain.net).await;
     let folder = chain.net.node(RPC).data_dir.join(journal::FOLDER);
@@ -767,8 +756,7 @@ async fn a_refusal_outlasts_a_flood(later_s: u64) {
     chain.refuse().await;
     chain.net.stop().await;
 
-    // A block of yet another lost history refused a flood.
-    sealed.block.timestamp_s += later_s;
+    // An older block, of yet another lost history, refused a flood.
     (sealed.history.forced_s, sealed.block.hash) = (1, B256::repeat_byte(1));
     let refused = (0..Amendment::MAX_REFUSED).map(|it| U256::from(it).into()).collect();
     let (recorder, work) = Recorder::open(folder, None).unwrap();
