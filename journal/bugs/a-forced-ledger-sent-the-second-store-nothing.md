@@ -11,8 +11,8 @@
 **Fix.** That uploader is deleted. While the first store is behind, the leader runs the first store's own round against the second, so it stores a snapshot whenever none there leads to its entries. A review can read such a snapshot too.
 Only the first store has epochs, so the restore lists both histories, and the operator names one.
 
-A new leader also compares its log with the second store before its first upload to the first, for up to 2 s. On old disks, its pieces could otherwise overlap lost ones that only the second store had.
+A group that starts also [compares its log with both stores](a-ledger-on-old-disks-served-before-it-looked.md) before its first upload. On old disks, its pieces could otherwise overlap lost ones that only the second store had.
 
-**Cost.** A history's first snapshot goes to both stores at once if it takes over 4 s. A second store that hangs delays each new leader's first upload by 2 s.
+**Cost.** A history's first snapshot goes to both stores at once if it takes over 4 s.
 
 **Test.** `a_restore_has_a_ledger_that_was_forced_while_only_the_second_store_was_there`.

@@ -47,6 +47,8 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
     // Each has its own turns, so that clients' reads never hold up an upload.
     let (uploads, reads) = (open_archive(&node)?, open_archive(&node)?);
     let replica = Replica::<Ledger>::start(&node, genesis_config.clone()).await?;
+    let uploads = uploads.filter(|_| !node.is_drill());
+    replica.hold_commands(uploads.is_some());
     let reads = reads.map(|(archive, _)| archive);
     let reader = Arc::new(Reader::new(replica.clone(), reads.clone()));
 
@@ -65,8 +67,12 @@ pub async fn run(node: Node) -> anyhow::Result<()> {
         node.serve_public(site)?;
     }
     let retain = async {
-        if let Some((archive, window)) = uploads.filter(|_| !node.is_drill()) {
-            let epoch = backup::hold_epoch(&node, &replica);
+        if let Some((archive, window)) = uploads {
+            let stores = archive.clone();
+            let epoch = join(
+                backup::hold_epoch(&node, &replica),
+                backup::check_before_serving(&node.name, &stores, &replica),
+            );
             let backing_up = Box::pin(backup::keep_current(&node, &replica, archive.clone()));
             let freezing = crate::cold::lead(&node, &replica, archive.with_own_turns());
             let (node, replica) = (node.clone(), replica.clone());

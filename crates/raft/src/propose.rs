@@ -4,7 +4,13 @@
 //! they can mean something else. So each command carries the [number](crate::Replica::forced_s) of the
 //! history in which it was made, and the leader of any other refuses it.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use kestrel_net::{Net, next_tick};
@@ -47,6 +53,8 @@ pub struct Proposer<M: Machine> {
     status: watch::Receiver<Status>,
     /// See [`crate::Replica::serve_under`].
     pub permit: Arc<Mutex<Permit>>,
+    /// See [`crate::Replica::hold_commands`].
+    pub is_holding: AtomicBool,
 }
 
 impl<M: Machine> Proposer<M> {
@@ -88,7 +96,7 @@ impl<M: Machine> Proposer<M> {
                 |reply: Bytes| encoding::decode(&reply).expect("it answers a known command");
             async move { Ok(done.await?.map(decode)) }
         });
-        Self { to_raft, to_leader, quorum, status, permit }
+        Self { to_raft, to_leader, quorum, status, permit, is_holding: false.into() }
     }
 
     /// One attempt, as the leader.
@@ -96,7 +104,16 @@ impl<M: Machine> Proposer<M> {
         self.lead_in(self.quorum.forced_s(), commands, priority).await
     }
 
-    /// The same for commands that were made in the history `forced_s`.
+    /// The same for a command that may pass those which are held.
+    pub async fn lead_first(&self, command: Bytes) -> Outcome<M> {
+        self.to_raft.push(vec![command], Priority::Urgent, self.quorum.forced_s()).await
+    }
+
+    fn holds(&self, commands: &[Bytes]) -> bool {
+        !commands.is_empty() && self.is_holding.load(SeqCst)
+    }
+
+    /// As [`Self::lead`], for commands that were made in the history `forced_s`.
     pub async fn lead_in(
         &self,
         forced_s: u64,
@@ -104,6 +121,7 @@ impl<M: Machine> Proposer<M> {
         priority: Priority,
     ) -> Outcome<M> {
         match &*self.status.borrow() {
+            Status { leading: true, .. } if self.holds(&commands) => return Err(Error::NoQuorum),
             Status { leading: true, .. } => {}
             Status { recovering: true, .. } => return Err(Error::Recovering),
             Status { in_touch: false, .. } => return Err(Error::NoQuorum),
@@ -128,7 +146,11 @@ impl<M: Machine> Proposer<M> {
                 (false, true) => &self.to_raft,
                 (false, false) => &self.to_leader,
             };
-            match queue.push(commands.clone(), priority, forced_s).await {
+            let pushed = match leading && self.holds(&commands) {
+                true => Err(Error::NoQuorum),
+                false => queue.push(commands.clone(), priority, forced_s).await,
+            };
+            match pushed {
                 Ok(done) => return Ok((done, in_doubt)),
                 Err(Error::InDoubt) => in_doubt = true,
                 Err(Error::Busy) if !in_doubt => return Err(Error::Busy),

@@ -1,7 +1,7 @@
 //! The handle through which a role uses its group.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::SeqCst},
     time::{Duration, Instant},
 };
 
@@ -71,6 +71,20 @@ impl<M: Machine> Replica<M> {
     pub async fn propose(&self, command: M::Command) -> Result<M::Reply, Error> {
         let priority = priority::<M>(&command);
         self.0.proposer.lead(vec![checked(command)?], priority).await.map(only_reply)
+    }
+
+    /// While this is on, this replica as the leader takes commands only from [`Replica::propose_first`].
+    /// Others fail as in an election.
+    pub fn hold_commands(&self, is_on: bool) {
+        self.0.proposer.is_holding.store(is_on, SeqCst);
+    }
+
+    pub fn holds_commands(&self) -> bool {
+        self.0.proposer.is_holding.load(SeqCst)
+    }
+
+    pub async fn propose_first(&self, command: M::Command) -> Result<M::Reply, Error> {
+        self.0.proposer.lead_first(checked(command)?).await.map(only_reply)
     }
 
     /// Like [`Replica::propose`], on any replica: forwards to the leader and retries through

@@ -7,6 +7,7 @@
 //! | `history` | how much the archive holds of each lineage, by its manifest |
 //! | `extents` | what the epochs need to know of them |
 //! | `upload` | the leader stores snapshots and entries |
+//! | `old_disks` | the leader looks there for entries that the group has lost |
 //! | `rounds` | when it does, and who waits for that |
 //! | `check` | the leader checks that a restore would work |
 //! | `copies` | the leader copies them to the second store |
@@ -23,6 +24,7 @@ mod entries;
 mod extents;
 mod history;
 mod lost_acts;
+mod old_disks;
 mod restore;
 mod rounds;
 mod snapshots;
@@ -35,6 +37,7 @@ pub use history::History;
 use kestrel_raft::Replica;
 use kestrel_retention::Lineage;
 pub(crate) use lost_acts::{Shortfall, Unfinished, carry_over};
+pub(crate) use old_disks::check_before_serving;
 pub use restore::{LAST_BLOCKS, Picker, Source, Summary};
 pub(crate) use rounds::Uploads;
 pub use snapshots::Snapshot;

@@ -9,7 +9,6 @@ use kestrel_archive::Archive;
 use kestrel_node::Node;
 use kestrel_protocol::{
     Role,
-    ledger::Recovery,
     log::{GetLogReach, LogReach},
 };
 use kestrel_raft::{Replica, admin::Origin, runs::Run};
@@ -20,7 +19,7 @@ use kestrel_retention::{
     problem, while_leading,
 };
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
@@ -29,10 +28,11 @@ use super::{
     entries::{Piece, agree_on_start, reach},
     history::{History, announce, update_manifests},
     lineage_of,
+    old_disks::{admit_loss, compare},
     rounds::Rounds,
     snapshots::Snapshot,
 };
-use crate::rules::{Command, Ledger};
+use crate::rules::Ledger;
 
 const LEADER_POLL: Duration = Duration::from_millis(100);
 /// The pause after a check is this many times as long as it took, within these bounds.
@@ -62,7 +62,14 @@ pub(crate) async fn keep_current(node: &Node, replica: &Replica<Ledger>, archive
         let Some(second) = both.second() else { return };
         let led_from = backing_up.replica.applied().borrow().index;
         // This leader's own pieces would hide the last ones that are there.
-        while backing_up.compare_with(second).await.is_err() {
+        loop {
+            let compared =
+                compare(second, &backing_up.replica).await.context("its second store fails");
+            let has_failed = compared.is_err();
+            backing_up.watch.copy_problem("pieces", problem(compared));
+            if !has_failed {
+                break;
+            }
             sleep(PIECE_INTERVAL).await;
         }
         let copy = keep_copies((both, origin), &backing_up.replica, &backing_up.watch);
@@ -70,7 +77,7 @@ pub(crate) async fn keep_current(node: &Node, replica: &Replica<Ledger>, archive
     };
     tokio::select! {
         never = while_leading(&backing_up.replica, fill_second) => never,
-        never = backing_up.upload(both.second()) => never,
+        never = backing_up.upload() => never,
         never = backing_up.check() => never,
         never = while_leading(&backing_up.replica, || backing_up.keep_manifests()) => never,
         never = backing_up.witness_log(node) => never,
@@ -212,21 +219,13 @@ impl BackingUp {
         self.replica.status().borrow().leading
     }
 
-    async fn upload(&self, second: Option<&Archive>) -> ! {
-        let (mut stored, mut is_retry, mut compared_in) = (None, false, None);
+    async fn upload(&self) -> ! {
+        let (mut stored, mut is_retry) = (None, false);
         loop {
             if !self.is_leading() {
                 (stored, *self.shared.lock()) = Default::default();
                 kestrel_net::next_tick(LEADER_POLL).await;
                 continue;
-            }
-            // On old disks, its pieces would overlap lost ones that only the second store has.
-            let term = Some(self.replica.status().borrow().term);
-            if let Some(second) = second.filter(|_| compared_in != term)
-                && self.replica.barrier().await.is_ok()
-            {
-                timeout(PIECE_INTERVAL, self.compare_with(second)).await.ok();
-                compared_in = term;
             }
             let (began, number) = (Instant::now(), self.rounds.begin());
             let mut round = self.round(&mut stored, is_retry).await;
@@ -246,36 +245,6 @@ impl BackingUp {
             self.watch.upload_problem(problem(round));
             self.rounds.until_due().await;
         }
-    }
-
-    /// The second store alone may have entries that the group has lost, as [`Stored::find`] checks for the first.
-    async fn compare_with(&self, second: &Archive) -> anyhow::Result<()> {
-        let replica = &self.replica;
-        let (lineage, recovery) = (lineage_of(replica), replica.read(|it, _| it.recovery()));
-        let applied = || replica.applied().borrow().index;
-        let read = async {
-            let Some(piece) = Piece::newest(second, lineage, applied()).await?.pop() else {
-                return Ok(None);
-            };
-            anyhow::Ok(Some((piece.last, piece.fetch_whole(second).await?)))
-        };
-        let read = read.await.context("its second store fails");
-        self.watch.copy_problem("pieces", read.as_ref().err().map(|it| format!("{it:#}")));
-        let Some((last, stored)) = read? else { return Ok(()) };
-        // The group has now applied all that it had committed when that was listed.
-        replica.barrier().await?;
-        let is_ahead = last > applied();
-        let both = stored.zip(replica.entries_after(last - 1, 0).await);
-        anyhow::ensure!(lineage_of(replica) == lineage, "another lineage has begun");
-        if is_ahead || both.is_some_and(|(stored, own)| own.contradict(&stored)) {
-            self.admit_loss(recovery).await?;
-        }
-        Ok(())
-    }
-
-    async fn admit_loss(&self, since: Recovery) -> anyhow::Result<()> {
-        tracing::error!("the archive has entries that the ledger has lost; closing for review");
-        Ok(self.replica.propose(Command::HeadLost(since).into()).await.map(drop)?)
     }
 
     /// While the first store is behind, the second gets all that it would: the entries, and a snapshot if
@@ -375,9 +344,13 @@ impl BackingUp {
             return Ok(None);
         }
         let Some(found) = found else {
-            return self.admit_loss(heartbeat.recovery()).await.map(|()| None);
+            return admit_loss(replica, heartbeat.recovery()).await.map(|()| None);
         };
         let stored = stored.insert(found);
+        // On old disks, its pieces would overlap lost ones that only the other store has.
+        while replica.holds_commands() {
+            kestrel_net::next_tick(LEADER_POLL).await;
+        }
         while stored.last < applied {
             match replica.entries_after(stored.last, PIECE_BYTES).await {
                 Some(_) if lineage_of(replica) != lineage => return Ok(None),

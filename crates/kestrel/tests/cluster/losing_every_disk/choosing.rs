@@ -525,6 +525,37 @@ async fn the_second_store_alone_shows_a_ledger_that_it_is_on_old_disks() {
 }
 
 #[tokio::test]
+async fn a_ledger_on_old_disks_takes_no_command_before_it_has_looked_at_the_archive() {
+    let mut net = start_small(&["--logs", "1"]).await;
+    net.stop().await;
+    keep_disk(net.node("ledger-1"));
+    net.resume(&[]).await;
+    until_archived(&net).await;
+    net.stop().await;
+    let folder = &net.node("ledger-1").data_dir;
+    fs::remove_dir_all(folder)
+        .and_then(|()| fs::rename(folder.with_extension("old"), folder))
+        .unwrap();
+    kestrel_raft::admin::erase_mark(folder).unwrap();
+
+    net.restart("ledger-1");
+    let (client, token) = (crate::harness::once(&net.client), &net.client.cluster.banks[0].token);
+    let transfer = async |number: u32| {
+        let params = serde_json::json!({ "commandId": number.to_string(), "recipient": "bank-02", "amount": "0x1" });
+        loop {
+            let done =
+                client.ledger::<serde_json::Value>(token, "harrowgate_transfer", params.clone());
+            assert!(done.await.is_err(), "it has moved cash on its old disks");
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        }
+    };
+    tokio::select! {
+        () = crate::restoring::until_review_has_begun(&net.client.cluster) => {}
+        _ = futures::future::join_all((0..4).map(transfer)) => {}
+    }
+}
+
+#[tokio::test]
 async fn a_ledger_that_comes_back_on_old_disks_does_not_write_over_the_history_that_it_lost() {
     let mut net = start_small(&["--logs", "1"]).await;
     until_histories_have_snapshots(&net, 1).await;
