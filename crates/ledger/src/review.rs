@@ -69,7 +69,7 @@ pub fn may_be_an_old_devnet(node: &Node) -> bool {
 async fn reopen(
     replica: Replica<Ledger>,
     (keys, net): (Arc<ServiceKeys>, Net),
-    EndReview { review: reviewed, is_devnet, newest_keys, lost_fee_account, granted, accepted }: EndReview,
+    EndReview { review: reviewed, is_devnet, newest_keys, granted, accepted }: EndReview,
     search: Option<Shortfall>,
     searches: Arc<Searches>,
 ) -> Result<(), CallError> {
@@ -118,12 +118,6 @@ async fn reopen(
     unfinished().map_or(Ok(()), refuse)?;
     if let Some(problem) = replica.read(|it, tables| problem_of_keys(it, &newest_keys, tables)) {
         return Err(CallError::Invalid(problem));
-    }
-    if let Some(account) = lost_fee_account {
-        return Err(CallError::Invalid(format!(
-            "the lost history had changed the account for fees to {account:#x}, and the recovery \
-             has brought the old one back; run `kestrel operator rotate-key fees`"
-        )));
     }
     Ok(replica.submit(searches.ending(reviewed, granted, accepted)?.into()).await.map(drop)?)
 }

@@ -100,6 +100,12 @@ impl Searches {
             let problem = "the search of the undone blocks has not ended";
             return Err(CallError::Unavailable(problem.into()));
         };
+        if let Some(account) = findings.lost_fee_account {
+            return Err(CallError::Invalid(format!(
+                "the lost history had changed the account for fees to {account:#x}, and the recovery \
+                 has brought the old one back; run `kestrel operator rotate-key fees`"
+            )));
+        }
         if !self.replica.read(|ledger, _| ledger.has(Fork::Grants)) {
             return Ok(Command::ReopenAfter(review));
         }

@@ -106,10 +106,7 @@ pub struct EndReview {
     pub is_devnet: bool,
     /// The newest key that each running verifier has, with its participant.
     pub newest_keys: Vec<(String, PublicKey)>,
-    /// From that search's [findings](crate::undone::Findings).
-    #[serde(default)]
-    pub lost_fee_account: Option<alloy_primitives::Address>,
-    /// From those findings too. Harrowgate stays closed rather than grant less.
+    /// From that search's [findings](crate::undone::Findings). Harrowgate stays closed rather than grant less.
     #[serde(default)]
     pub granted: Option<u64>,
     /// The [name](crate::undone::Findings::name) of those findings, if the operator's consent was to them

@@ -573,7 +573,6 @@ async fn a_chain_restored_at_version_5_reopens_with_no_old_right_once_version_6_
         review,
         is_devnet: true,
         newest_keys: Vec::new(),
-        lost_fee_account: None,
         granted: None,
         accepted: None,
     };

@@ -19,14 +19,7 @@ pub async fn reopen(group: &Group, review: Recovery) {
     let newest_keys = Vec::from_iter(crate::blocks::genesis().confirmers);
     ledger
         .call(
-            &EndReview {
-                review,
-                is_devnet: false,
-                newest_keys,
-                lost_fee_account: None,
-                granted: None,
-                accepted: None,
-            },
+            &EndReview { review, is_devnet: false, newest_keys, granted: None, accepted: None },
             TIMEOUT,
         )
         .await
@@ -42,7 +35,6 @@ async fn reopen_without_archive(group: &Group, review: Recovery) {
                 review,
                 is_devnet: false,
                 newest_keys: Vec::new(),
-                lost_fee_account: None,
                 granted: None,
                 accepted: None,
             },

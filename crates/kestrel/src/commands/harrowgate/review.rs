@@ -11,7 +11,6 @@ use kestrel_protocol::{
     ledger::{
         EndReview, GetAbsentees, GetConfirmers, GetHead, GetReview, ReclaimToken, SkipLostHistory,
     },
-    undone::Findings,
 };
 
 use super::{
@@ -57,7 +56,7 @@ pub async fn reopen(
     }
     let findings = refusals::check(&net, recovery, &consent).await?;
     let accepted = (!consent::is_needless(recovery)).then(|| findings.name());
-    let Findings { lost_fee_account, granted, .. } = findings;
+    let granted = findings.granted;
     if without_archive {
         ledger.call(&SkipLostHistory(recovery), CALL_LIMIT).await?;
     } else {
@@ -66,8 +65,7 @@ pub async fn reopen(
     let is_devnet = crate::devnet::is_devnet(cluster);
     let has_one_officer = kestrel_net::files::read_genesis(&cluster.genesis)?.single_officer;
     let newest_keys = if has_one_officer { Vec::new() } else { newest_keys(&net).await? };
-    let end =
-        EndReview { review: recovery, is_devnet, newest_keys, lost_fee_account, granted, accepted };
+    let end = EndReview { review: recovery, is_devnet, newest_keys, granted, accepted };
     ledger.call(&end, CALL_LIMIT).await?;
     anyhow::ensure!(ledger.call(&GetReview, CALL_LIMIT).await?.is_none(), unreviewed);
     println!("Harrowgate is open, in generation {}.", recovery.generation);

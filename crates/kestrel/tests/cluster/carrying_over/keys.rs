@@ -135,7 +135,6 @@ async fn reopen_refuses_while_no_verifier_of_a_participant_shows_its_key() {
         review,
         is_devnet: true,
         newest_keys: Vec::new(),
-        lost_fee_account: None,
         granted: None,
         accepted: None,
     };
