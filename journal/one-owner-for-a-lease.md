@@ -44,7 +44,11 @@ It deletes the leaders' lookout for twins, which read an object every 2 s.
 ## What is left
 
 An owner that reaches no store cannot hear a bid, and serves out its lease beside the copy. To the copy, that owner looks exactly like one that has lost power, and to the owner it looks exactly like an outage of the archive.
-So no rule can prevent it without one of two costs: 11 minutes after every power cut, or a chain that stops within seconds of losing its archive. An operator who wants the second sets a short `lease`.
+A rule for every such copy costs either 11 minutes after each power cut, or a chain that stops within seconds of losing its archive, which a short `lease` gives today.
+
+We took that for the end of the matter, but a model that read this entry found a cheaper rule for most copies. Equal addresses prove nothing, but different ones do. The owner's object could name the group's addresses, and a bidder that shares none of them would wait out the whole lease, unless the operator gives `--old-hosts-off`.
+A power cut would then cost no more than now. The owner would have to renew that object as its members change. This is not built, so the bug stays open, and `tests/known-issues` shows it.
+
 A clone of a running machine's memory has the token too, and nothing notices it.
 
 ## How it is checked

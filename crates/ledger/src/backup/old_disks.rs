@@ -18,12 +18,13 @@ const COMPARISON_WAIT: Duration = Duration::from_secs(10);
 /// Lets a replica that has just started take commands, once it has seen another leader take one, or has
 /// itself compared its log with each store. Even a tick on old disks would expire final payments.
 pub(crate) async fn check_before_serving(name: &str, archive: &Archive, replica: &Replica<Ledger>) {
-    let mut first_ms = None;
+    let mut followed_from_ms = None;
     loop {
         let Status { leading, in_touch, leader, .. } = replica.status().borrow().clone();
         let follows = in_touch && leader.is_some_and(|it| it != name);
         let time_ms = replica.read(|ledger, _| ledger.heartbeat().time_ms);
-        if follows && *first_ms.get_or_insert(time_ms) < time_ms {
+        // It may still be applying the entries of its own disk, whose times are all earlier.
+        if follows && *followed_from_ms.get_or_insert_with(|| replica.now_ms()) < time_ms {
             break;
         } else if leading && replica.may_serve() {
             let comparing = join_all(archive.stores().map(async |it| compare(&it, replica).await));
