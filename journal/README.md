@@ -395,6 +395,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A backup that was killed between its renames blocked the next](bugs/a-killed-backup-blocked-the-next.md)
 - [A forced start that was killed half way beat a later order](bugs/a-killed-forced-start-beat-a-later-order.md) (overturned by: The fix: [one-way-to-recover](one-way-to-recover.md))
 - [A late upload, or a second copy, broke the log's archived tail](bugs/a-late-upload-broke-the-tail.md)
+- [A ledger on old disks served before it looked at the archive](bugs/a-ledger-on-old-disks-served-before-it-looked.md)
 - [A restarted follower checked the log by its length alone](bugs/a-log-that-regrew-unnoticed.md)
 - [One lost piece lost all later history, and the restore exited with 0](bugs/a-lost-piece-lost-all-later-history.md)
 - [With a history's snapshot lost, a token that it ended can be installed again](bugs/a-lost-snapshot-hides-ended-tokens.md)
