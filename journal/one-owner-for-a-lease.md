@@ -49,6 +49,9 @@ A rule for every such copy costs either 11 minutes after each power cut, or a ch
 We took that for the end of the matter, but a model that read this entry found a cheaper rule for most copies. Equal addresses prove nothing, but different ones do. The owner's object could name the group's addresses, and a bidder that shares none of them would wait out the whole lease, unless the operator gives `--old-hosts-off`.
 A power cut would then cost no more than now. The owner would have to renew that object as its members change. This is not built, so the bug stays open, and `tests/known-issues` shows it.
 
+Each store decides by itself. So if the originals reach only one of two stores, and the copies only the other, both serve until the link is back. A model that tested this showed it in 2 of 2 runs.
+The fix left to try is that a bidder must win in both stores, as a takeover must, or have the operator's word that one is gone. A power cut while one store is away would then need the operator.
+
 A clone of a running machine's memory has the token too, and nothing notices it.
 
 ## How it is checked

@@ -1,8 +1,10 @@
 // Open bugs of restores, forced recoveries and copied hosts.
 
 import assert from "node:assert/strict";
-import { cpSync, readFileSync, statSync, writeFileSync } from "node:fs";
+import { cpSync, mkdtempSync, readFileSync, rmSync, statSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
 import { join } from "node:path";
+import type { TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { acceptBefore } from "kestrel-client";
 import { createPublicClient, createWalletClient, http, publicActions } from "viem";
@@ -13,44 +15,54 @@ import { type Cluster, eventually } from "../devnet.ts";
 import { ask, kill, ready, sign, signal, startChain, wallet, wipe, withdrawing } from "./chain.ts";
 import { knownIssues, need } from "./expected.ts";
 
-knownIssues("recovery", {
-  async "copies of the folders do not serve beside originals that reach no store"(t) {
-    const chain = await startChain(t, { ledgers: "3" });
-    const originals = chain.cluster.nodes;
-    signal(originals, "SIGSTOP");
-    const [from, to] = [join(chain.dir, "nodes"), join(chain.dir, "copies")];
-    cpSync(from, to, { recursive: true, filter: (path) => !statSync(path).isSocket() });
-    // Only the copies will reach the archive. They have other ports in place of other hosts.
-    const ADDRESS = /127\.0\.0\.1:\d+/g;
-    const topology = readFileSync(join(chain.dir, "topology.json"), "utf8");
-    const texts = [topology, ...originals.map((node) => readFileSync(node.config, "utf8"))];
-    const moved = new Map<string, string>();
-    for (const address of new Set(texts.join().match(ADDRESS)))
-      moved.set(address, `127.0.0.1:${await freePort()}`);
-    const move = (text: string) =>
-      text
-        .replaceAll(from, to)
-        .replaceAll(join(chain.dir, "archive"), join(chain.dir, "away"))
-        .replaceAll("topology.json", "moved.json")
-        .replace(ADDRESS, (address) => moved.get(address)!);
-    writeFileSync(join(chain.dir, "moved.json"), move(topology));
-    const copy: Cluster = JSON.parse(move(JSON.stringify(chain.cluster)));
-    copy.nodes.forEach((node, i) => writeFileSync(node.config, move(texts[i + 1])));
-    chain.unmountArchive();
-    signal(originals, "SIGCONT");
-    chain.start(copy.nodes);
-    await ready(copy.nodes);
+/** Starts copies of every folder beside originals that have lost the first store. */
+async function startCopies(t: TestContext, hasSecond: boolean) {
+  const second = mkdtempSync(join(tmpdir(), "second-"));
+  t.after(() => rmSync(second, { recursive: true, force: true, maxRetries: 5 }));
+  const stores = hasSecond ? { "second-archive": second } : undefined;
+  const chain = await startChain(t, { ledgers: "3", ...stores });
+  const originals = chain.cluster.nodes;
+  signal(originals, "SIGSTOP");
+  const [from, to] = [join(chain.dir, "nodes"), join(chain.dir, "copies")];
+  cpSync(from, to, { recursive: true, filter: (path) => !statSync(path).isSocket() });
+  // The copies will reach only the first store. They have other ports in place of other hosts.
+  const ADDRESS = /127\.0\.0\.1:\d+/g;
+  const topology = readFileSync(join(chain.dir, "topology.json"), "utf8");
+  const texts = [topology, ...originals.map((node) => readFileSync(node.config, "utf8"))];
+  const moved = new Map<string, string>();
+  for (const address of new Set(texts.join().match(ADDRESS)))
+    moved.set(address, `127.0.0.1:${await freePort()}`);
+  const move = (text: string) =>
+    text
+      .replaceAll(from, to)
+      .replaceAll('/archive"', '/away"')
+      .replaceAll(second, `${second}-away`)
+      .replaceAll("topology.json", "moved.json")
+      .replace(ADDRESS, (address) => moved.get(address)!);
+  writeFileSync(join(chain.dir, "moved.json"), move(topology));
+  const copy: Cluster = JSON.parse(move(JSON.stringify(chain.cluster)));
+  copy.nodes.forEach((node, i) => writeFileSync(node.config, move(texts[i + 1])));
+  chain.unmountArchive();
+  signal(originals, "SIGCONT");
+  chain.start(copy.nodes);
+  await ready(copy.nodes);
 
-    const acknowledges = async ({ ledger, banks }: Cluster, side: number) => {
-      const transfer = { commandId: `side-${side}`, recipient: "bank-02", amount: "0x1" };
-      for (const end = Date.now() + 20_000; Date.now() < end; await sleep(200))
-        for (const url of ledger)
-          if ((await ask(url, "harrowgate_transfer", [transfer], banks[0].token)).result)
-            return true;
-    };
-    const sides = await Promise.all([chain.cluster, copy].map(acknowledges));
-    assert.ok(!sides.every(Boolean), "both the originals and the copies acknowledged a transfer");
-  },
+  const acknowledges = async ({ ledger, banks }: Cluster, side: number) => {
+    const transfer = { commandId: `side-${side}`, recipient: "bank-02", amount: "0x1" };
+    for (const end = Date.now() + 20_000; Date.now() < end; await sleep(200))
+      for (const url of ledger)
+        if ((await ask(url, "harrowgate_transfer", [transfer], banks[0].token)).result) return true;
+  };
+  const sides = await Promise.all([chain.cluster, copy].map(acknowledges));
+  assert.ok(!sides.every(Boolean), "both the originals and the copies acknowledged a transfer");
+}
+
+knownIssues("recovery", {
+  "copies of the folders do not serve beside originals that reach no store": (t) =>
+    startCopies(t, false),
+
+  "copies and originals do not both serve if each reaches one of two stores": (t) =>
+    startCopies(t, true),
 
   async "a final payment with an acceptBefore can be sent again after a restore"(t) {
     const chain = await startChain(t);
