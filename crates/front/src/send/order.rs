@@ -19,6 +19,8 @@ use kestrel_rpc_types::{
 /// What the sends so far mean for the later ones.
 #[derive(Clone, Default)]
 pub struct Order {
+    /// Which cases were undecided when the last step, which was to judge, began.
+    judged: Vec<bool>,
     /// The answer for all that follow the first send that was left out.
     stopped: Option<Verdict>,
     /// Whether sends may be shed as early. Only then are the next two kept.
@@ -45,14 +47,18 @@ impl Order {
 
     /// Call it with the same cases after each step, until it is done with them.
     pub fn next(&mut self, cases: &mut [&mut Case]) -> Next {
+        let (judged, mut has_new_copy) = (std::mem::take(&mut self.judged), false);
         let (mut ahead, mut step) = (self.clone(), Next::Done);
         for (index, case) in cases.iter_mut().enumerate() {
             // Only funds can come from an earlier send, and they show once that is in the log.
             let is_appending = matches!(step, Next::Append(_));
             let lacks_funds = is_rejected_for(case, RejectionReason::InsufficientFunds);
-            if lacks_funds && (is_appending || ahead.stopped.is_some()) {
+            if lacks_funds && (is_appending || has_new_copy || ahead.stopped.is_some()) {
                 (case.verdict, case.is_confirmed) = (Verdict::Suspect, false);
             }
+            // Cases are judged side by side, so this copy may have come after a later case was judged.
+            has_new_copy |=
+                judged.get(index) == Some(&true) && matches!(case.verdict, Verdict::Known(_));
             ahead.follow(case);
             let (passes, end) = (case.verdict == Verdict::Passes, index + 1);
             match &mut step {
@@ -63,8 +69,10 @@ impl Order {
                 _ => {}
             }
         }
-        if step == Next::Done {
-            *self = ahead;
+        match step {
+            Next::Done => *self = ahead,
+            Next::Judge(_) => self.judged = cases.iter().map(|case| holds_back(case)).collect(),
+            Next::Append(_) => {}
         }
         step
     }

@@ -1,5 +1,8 @@
 use kestrel_chain::testing::{self, Wallet};
-use kestrel_rpc_types::rejection::RejectionReason::{NonceTooLow, Underpriced};
+use kestrel_rpc_types::{
+    case::Fate,
+    rejection::RejectionReason::{InsufficientFunds, NonceTooLow, Underpriced},
+};
 
 use super::*;
 
@@ -42,9 +45,7 @@ impl Kind {
     /// Its answer if it is sent alone, after the answer `before`.
     fn alone(self, before: Option<&Verdict>) -> Verdict {
         match self {
-            Self::Payee if before != Some(&Verdict::Accepted) => {
-                rejected(RejectionReason::InsufficientFunds)
-            }
+            Self::Payee if before != Some(&Verdict::Accepted) => rejected(InsufficientFunds),
             Self::Good | Self::Payee => Verdict::Accepted,
             Self::SpentNonce => rejected(NonceTooLow),
             Self::BreaksRule => rejected(Underpriced),
@@ -121,6 +122,25 @@ fn every_short_batch_gets_the_answers_of_a_client_that_sends_one_by_one_and_stop
             }
         }
     }
+}
+
+#[test]
+fn a_lack_of_funds_stands_only_if_it_was_found_after_every_earlier_copy() {
+    let (known, unfunded) = (Verdict::Known(Fate::Open), rejected(InsufficientFunds));
+    let mut cases = [0, 1, 2, 3].map(|wallet| case(wallet, 0, Verdict::Suspect));
+    let mut order = Order::new(false);
+    assert_eq!(order.next(&mut cases.each_mut()), Next::Judge(0..4));
+    let mut judge = |from: usize, verdicts: &[&Verdict]| {
+        for (case, &verdict) in cases[from..].iter_mut().zip(verdicts) {
+            (case.verdict, case.is_confirmed) = (verdict.clone(), true);
+        }
+        order.next(&mut cases.each_mut())
+    };
+    // Another copy of the batch gets one send further during each of the first two rounds.
+    assert_eq!(judge(0, &[&unfunded, &known, &unfunded, &unfunded]), Next::Judge(2..4));
+    assert_eq!(judge(2, &[&known, &unfunded]), Next::Judge(3..4));
+    assert_eq!(judge(3, &[&unfunded]), Next::Done);
+    assert_eq!(cases.map(|it| it.verdict), [unfunded.clone(), known.clone(), known, unfunded]);
 }
 
 #[test]
