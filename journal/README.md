@@ -593,6 +593,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A write made the archive's folder again while its volume was away](bugs/a-missing-archive-folder-was-made-again.md)
 - [A move waited too long for a dead place, and too little for a busy one](bugs/a-move-and-a-failing-place.md)
 - [A move and its cancel both succeeded](bugs/a-move-and-its-cancel-both-succeeded.md)
+- [A move to a place that had been filled stopped at a leader's probe](bugs/a-move-stopped-at-a-leaders-probe.md)
 - [A removed ledger went on getting entries, and an expired certificate opened connections](bugs/a-removed-node-went-on-getting-entries.md)
 - [A restart hid from an rpc node what the archive had lost](bugs/a-restart-hid-what-the-archive-had-lost.md)
 - [A token's end was acknowledged before the archive had it](bugs/a-rotation-was-acknowledged-before-its-upload.md) (overturned by: [each-bank-rejoins](each-bank-rejoins.md), which ends what stayed open)
@@ -879,6 +880,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A node's own pause failed an upload that it was reading](bugs/a-nodes-own-pause-failed-an-upload.md)
 - [An error that quoted a long string took fifty times its size](bugs/a-quoted-string-filled-memory.md)
 - [A rejected resend stopped its client's line](bugs/a-rejected-resend-stopped-its-clients-line.md)
+- [A repeated batch rejected the wallets that it had funded](bugs/a-repeated-batch-rejected-funded-wallets.md)
 - [A replica's memory grew at a steady load](bugs/a-replicas-memory-grew.md)
 - [A reused nonce held up its batch](bugs/a-reused-nonce-held-up-its-batch.md)
 - [A sleeping HTTP/2 wallet held a drain](bugs/a-sleeping-http2-wallet-held-a-drain.md)

@@ -98,10 +98,13 @@ impl Move {
         while let Some(folder) = folders.pop() {
             let (mut objects, left_before) = (Vec::new(), left.len());
             for (name, size) in self.source.archive.list(&folder).await? {
+                // Each role has probes of its own, which prove something only where they were written.
+                let is_probes = name == PROBES;
                 let name = format!("{folder}{name}");
                 match size {
                     Some(size) => objects.push((name, size)),
-                    None if [marks::FOLDER, PROBES].contains(&&*name)
+                    None if is_probes
+                        || name == marks::FOLDER
                         || name.ends_with(votes::SUFFIX)
                         || left_out.contains(&&*name) => {}
                     None => folders.push(name + "/"),

@@ -112,6 +112,17 @@ async fn an_earlier_copy_is_refused_while_it_has_an_epoch_of_its_own_or_another_
 }
 
 #[tokio::test]
+async fn an_earlier_copy_may_have_probes_that_a_leader_has_since_replaced() {
+    let (places, _) = with_one_object().await;
+    for (store, probe) in places.stores.iter().zip(["newer", "old"]) {
+        store.objects().insert("chain/log/probe/log-1-drops".into(), probe.into());
+    }
+    places.move_to(0, 1).await.unwrap();
+    assert_eq!(places.whereabouts(0).await, Ok(1));
+    assert_eq!(read(&places.follow(1), "history").await, Ok(()));
+}
+
+#[tokio::test]
 async fn an_object_that_cannot_be_read_is_named_and_the_rest_are_copied() {
     let (places, node) = with_one_object().await;
     node.store("log/next", Bytes::new()).await.unwrap();
