@@ -56,7 +56,8 @@ Each piece's name is about 90 characters longer. No hot path has changed.
 
 - `seeds_pay_nothing_that_had_failed_whichever_records_and_proofs_a_restore_lacks` runs the real builders, ledger and `Evidence`, with nonces, queues, deferred calls and bad clocks. It loses 15% of the records and proofs. The log is whole there, and there is one recovery.
 - `only_final_blocks_of_the_last_open_history_are_granted_and_all_of_them_if_nothing_is_lost` tries 5,000 seeds of up to four histories, with lost records and a liar, on `Evidence` alone.
-- We have not yet planted the removal of each part to see these catch it.
+- `tests/planted-bugs/reviews` removes each part. We ran 15 of its 16 removals, from one build with a switch for each, and left out the wait's. The simulation's seeds caught four: no fence, the wrong clock, no grant, and a grant past a lost record. The seeds of `Evidence` caught an unproved head and an older history. Only scenarios and unit tests caught the other nine.
+  Two of those were first missed. Their scenario had forced a ledger that had yet to apply any command, and that put up no fence.
 - The search that joins the two, with a log that loses records, full lists and two stores, is still to be written.
 
 ## What a tester found in it

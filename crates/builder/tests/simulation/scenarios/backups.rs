@@ -84,16 +84,21 @@ fn a_payment_that_was_still_behind_a_gap_in_the_last_lost_block_never_runs() {
 #[test]
 fn a_final_payment_that_had_waited_behind_a_refusal_runs_again_on_a_chain_with_no_limit() {
     let ([mut forced, mut lost], [first, early]) = ([(); 2].map(|()| idle(PROVERS)), payments());
+    [&mut forced, &mut lost].into_iter().for_each(|world| world.run_idle(2_000));
     let unfunded = Wallet::new(0).pay(0, Wallet::new(1).address, 1 << 126);
     lost.post(0, unfunded.clone());
     lost.drain();
     assert_eq!(outcome(&lost, &unfunded), Err(Reason::InsufficientFunds));
     lost.post(0, early.clone());
-    lost.post(500, first.clone());
+    lost.run_idle(600);
+    lost.post(0, first.clone());
     lost.drain();
     assert_eq!([&first, &early].map(|tx| outcome(&lost, tx)), [Ok(()); 2]);
 
     forced.restore_after(&mut lost, 0.0);
+    let undone = forced.promises.committed.len();
+    forced.run_until("a new block", |it| it.promises.committed.len() > undone);
+    assert!(forced.ledger.machine.deadlines().is_some(), "the fence is gone before its records");
     forced.drain();
     assert_eq!([&first, &early].map(|tx| outcome(&forced, tx)), [Ok(()); 2]);
 }
