@@ -45,6 +45,9 @@ const SERVICE_SPAN: Duration = Duration::from_millis(2_500);
 const LONGEST_SERVICE: Duration = Duration::from_secs(2);
 /// A stall is forgotten once no request has waited for this long. Those that did have been served by then.
 const STALL_MEMORY: Duration = Duration::from_secs(3);
+/// How much longer the sends of a client that has a line may queue. Its resends keep the request threads busy whether they
+/// get in or not, so shedding more of them would not shorten the wait.
+const LINES_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub struct GateShape {
@@ -92,6 +95,7 @@ pub struct Visit<'a> {
     caller: Caller,
     units: usize,
     until: Instant,
+    extra_delay: Duration,
 }
 
 /// Work that was let in. Dropping it says that the work has left the gate's queue.
@@ -125,14 +129,20 @@ impl Gate {
         let (caller, mut state, now) = (caller.clone(), self.state.lock(), Instant::now());
         state.offered.add(units, now);
         caller.usages().iter().for_each(|usage| usage.add_writes(units, now));
-        Visit { gate: self, caller, units, until: now + state.shape.patience }
+        Visit {
+            gate: self,
+            caller,
+            units,
+            until: now + state.shape.patience,
+            extra_delay: Duration::ZERO,
+        }
     }
 
-    /// Whether work would get in at once. `room_ahead` is as for [`Visit::enter`].
+    /// Whether a line's work would get in at once. `room_ahead` is as for [`Visit::enter`].
     pub fn has_spare_room(&self, room_ahead: usize) -> bool {
         let state = &mut *self.state.lock();
         let is_open = state.waiting == 0 && state.inside() < state.shape.capacity / 2;
-        is_open && state.room(room_ahead, Instant::now()) > 0
+        is_open && state.room(room_ahead, LINES_DELAY, Instant::now()) > 0
     }
 
     /// About how long work takes that gets in while the gate is shedding.
@@ -147,6 +157,11 @@ impl Gate {
 }
 
 impl Visit<'_> {
+    /// For a client that [has a line](Resends::has_line).
+    pub fn in_line(self) -> Self {
+        Self { extra_delay: LINES_DELAY, ..self }
+    }
+
     /// Gives a ticket to as many of `groups` as have room, in order. None means that they are shed.
     /// `room_ahead` says how many more units the queue further on can take.
     pub async fn enter(&self, groups: &[usize], room_ahead: impl Fn() -> usize) -> Vec<Ticket> {
@@ -155,7 +170,9 @@ impl Visit<'_> {
             let mut state = shared.lock();
             // Whoever passes those that wait makes their wait longer, until it is in vain.
             let room_ahead = if is_first || state.waiting == 0 { room_ahead } else { 0 };
-            let count = state.let_in(&self.caller, groups, room_ahead, Instant::now());
+            let now = Instant::now();
+            let room = state.room(room_ahead, self.extra_delay, now);
+            let count = state.let_in(&self.caller, groups, room, now);
             let ticket = |&units: &usize| Ticket { state: shared.clone(), units };
             Vec::from_iter(groups[..count].iter().map(ticket))
         };
@@ -238,10 +255,10 @@ impl State {
         &mut self,
         caller: &Caller,
         groups: &[usize],
-        room_ahead: usize,
+        mut room: usize,
         now: Instant,
     ) -> usize {
-        let (mut room, admitted_per_s) = (self.room(room_ahead, now), self.admitted.per_s(now));
+        let admitted_per_s = self.admitted.per_s(now);
         let (mut free, kept) =
             (self.shape.capacity - self.inside(), self.shape.capacity / KEPT_FOR_LANE);
         let fits = |together: &&[usize]| {
@@ -275,7 +292,7 @@ impl State {
     }
 
     /// How many more units the delays allow.
-    fn room(&mut self, room_ahead: usize, now: Instant) -> usize {
+    fn room(&mut self, room_ahead: usize, extra_delay: Duration, now: Instant) -> usize {
         if self.offered.per_s(now) <= self.shape.light_per_s {
             return usize::MAX;
         }
@@ -288,7 +305,9 @@ impl State {
         }
         // What is inside will join the queue ahead, apart from what the distance always keeps on its way.
         let on_its_way = (self.admitted.per_s(now) * self.service().as_secs_f64()) as usize;
-        own.room().min(room_ahead.saturating_sub(self.inside().saturating_sub(on_its_way)))
+        let extra = (self.admitted.per_s(now) * extra_delay.as_secs_f64()) as usize;
+        let own = Fill { limit: own.limit.saturating_add(extra), ..own };
+        own.room().min(room_ahead.saturating_sub(self.inside().saturating_sub(on_its_way + extra)))
     }
 
     /// How the gate's own queue stands.

@@ -131,6 +131,7 @@ impl Node {
     /// Returns how many the gate let in. A batch's first wave is appended ahead of the rest.
     async fn send(&self, sends: &[Send]) -> usize {
         let visit = self.gate.arrive(&self.caller, sends.len());
+        let visit = if self.resends.has_line(self.caller.client) { visit.in_line() } else { visit };
         let groups = Vec::from_iter(sends.chunks(GROUP).map(<[_]>::len));
         let (checked, to_append) = mpsc::unbounded();
         let entering = async {

@@ -149,7 +149,8 @@ impl Admission {
         gaps: Gaps,
     ) -> Vec<Result<TxHash>> {
         let units = Vec::from_iter(raws.chunks(GROUP).map(units_of));
-        let visit = &self.gate.arrive(request, units.iter().sum());
+        let visit = self.gate.arrive(request, units.iter().sum());
+        let visit = &if matches!(gaps, Gaps::Closing) { visit.in_line() } else { visit };
         let is_crowded = is_crowded(request, raws);
         let sheds_early = match gaps {
             Gaps::Unknown => is_crowded || visit.may_follow_shed(),
