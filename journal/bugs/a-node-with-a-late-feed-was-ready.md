@@ -10,6 +10,7 @@ The node passed `/ready` while it lacked blocks that were up to 11 s old. Its re
 Builders and verifiers went by the heartbeat that they had executed, which is older still.
 
 **The fix.** While a follower's last heartbeat is over a second older than its wall clock, it asks Harrowgate for the head once a second. A call does not wait behind the feed. The clock only says when to ask, so a wrong one makes no node unready.
+That alone left the finder's script failing for the node's first 3 s, since the commits that came while it started got their 3 s from then. So a starting rpc node is ready only once it is within a block of the head.
 
 **Cost.** One call a second from each follower that lags, or whose clock is ahead. A node whose clock is as far behind as its feed does not ask.
 

@@ -54,6 +54,7 @@ pub async fn watch(
     health: &Health,
 ) -> ! {
     let (mut stranding, mut absence) = (Stranding::default(), Absence::default());
+    let mut is_starting = true;
     loop {
         // One group's outage does not count, or a balancer would drop every node at once.
         // The block that a peer names may never come, so the node awaits only its next.
@@ -64,7 +65,9 @@ pub async fn watch(
         // Any node lacks the newest block for a moment.
         let lags = highest > head + 1 || sync.progress.lag(now) > RETURNING_LAG;
         let is_returning = absence.is_returning(is_isolated, !lags && sync.hears_harrowgate(), now);
-        let is_behind = health.note_heads(head, awaited) || (is_returning && lags);
+        // It has only reached the head that there was at its start, and the commits since may be long overdue.
+        is_starting &= heard > head + 1;
+        let is_behind = health.note_heads(head, awaited) || is_starting || (is_returning && lags);
         health.set_ready(!is_behind);
         sync.readiness.get_or_init(|| health.clone());
         load.is_disk_stuck.store(health.is_disk_stuck(), Ordering::Relaxed);
