@@ -31,8 +31,7 @@ impl LogContact {
     /// `best` is that of the front's rpc nodes, if it has any.
     pub fn is_cut_off(&mut self, best: Option<Hearing>, now: Instant) -> bool {
         let is_excused = match best {
-            None => return false,
-            Some(Hearing::Lost) => true,
+            None | Some(Hearing::Lost) => true,
             // A busy node must not make a front that is cut off ready now and then.
             Some(Hearing::Pausing) => self.until >= now,
             Some(Hearing::Current) => false,
