@@ -25,4 +25,4 @@ The rule is off once a block that had ended has missed, until one commits on tim
 A late block must now be executed and proved within a margin of between half an interval and the usual grace. If it is not, it misses, and the stall costs what a longer one would.
 So on a chain whose execution is busy, a stall in the last third of the slack can expire more than it did. By arithmetic, with 15 s proofs and 40 s to settle, a stall of 21 s needs execution to be under a fifth busy. The reference load takes about 1%.
 
-A stall of the builders in the slack's last half interval can still expire payments, if it began at the end of a block. So can any other stall there, by its round trips.
+A stall of the builders in the slack's last half interval can still expire payments, if it began at the end of a block. So can any other stall there, by its round trips. No block can do without that time, so the manual now gives the slack less half an interval.

@@ -13,4 +13,4 @@ A freeze half a second before its block's commit expired half a second of other 
 
 **Cost.** On a busy chain that block can miss.
 
-**Tests.** `a_stall_of_the_builders_expires_nothing_until_it_is_within_an_interval_of_the_slack` and `a_freeze_just_before_the_commit_expires_nothing_however_the_cut_offs_steps_fall`, in the simulation.
+**Tests.** `a_stall_of_the_builders_expires_nothing_until_it_nears_the_slack` and `a_freeze_just_before_the_commit_expires_nothing_however_the_cut_offs_steps_fall`, in the simulation.

@@ -220,14 +220,14 @@ fn a_freeze_just_before_the_commit_expires_nothing_however_the_cut_offs_steps_fa
 }
 
 #[test]
-fn a_stall_of_the_builders_expires_nothing_until_it_is_within_an_interval_of_the_slack() {
+fn a_stall_of_the_builders_expires_nothing_until_it_nears_the_slack() {
     for (proof_ms, within_ms) in [(USUAL_PROOF_MS, 40_000), (5_000, 20_000)] {
         for phase_ms in (0..INTERVAL_MS).step_by(GAP_MS as usize) {
             let (mut payers, builders) =
                 (Payers::with_proofs(proof_ms, within_ms), ["builder-0", "builder-1"]);
             payers.pay_for(20_000 + phase_ms);
             builders.into_iter().for_each(|name| kill(&mut payers.world, name));
-            payers.pay_for(within_ms - proof_ms - 2 * INTERVAL_MS);
+            payers.pay_for(within_ms - proof_ms - INTERVAL_MS - INTERVAL_MS / 2 - GAP_MS);
             builders.into_iter().for_each(|name| restart(&mut payers.world, name));
             payers.pay_for(4_000);
             payers.world.drain();
