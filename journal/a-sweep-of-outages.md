@@ -2,6 +2,7 @@
 
 - **Topic:** Testing
 - **Summary:** Each outage is played against nodes that have only 1.5 times the CPU that they need, since an idle node recovers from anything.
+- **Overturned by:** [a-backlog-at-the-wallets](a-backlog-at-the-wallets.md), for the causes of the misses
 
 **Problem.** Several bugs had one shape: failing cost more than succeeding, so the failures fed themselves. No fault test saw them, since those run with nearly idle nodes.
 
