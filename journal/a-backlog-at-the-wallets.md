@@ -60,6 +60,25 @@ The wallet then keeps its nonce, so no pile forms. A sender with nothing open st
 The gate allows its own queue 100 ms while it sheds. In a storm of resends, each step of an admitted send waits behind requests that are only being shed. The gate took that for its own queue, and let in 3,000 a second while execution was idle.
 Shedding more could not shorten that wait. So the resends that a [line](resends-in-line.md) has called may queue for a second longer. Other heavy clients then find the gate full sooner, and light ones still have the lane.
 
+## The whole sweep again
+
+With both changes, on a cluster, **222 of the 239 cells that ended held,** against 203 of 240. Each ran once.
+
+| Cells that held, of 30 | 20 s | 90 s | Before, 20 s | 90 s |
+| --- | --- | --- | --- | --- |
+| Stock wallets | 30 | 29 | 30 | 29 |
+| Stock wallets, with deadlines | 30 | 30 | 30 | 30 |
+| Busy senders | 30 | 20 | 30 | 21 |
+| Busy senders, with deadlines | **30** | **23 of 29** | 24 | 9 |
+
+So the rejection did the work. The longer queue changed no count, though it shrank the piles: with the builder held and no log, the backlog 80 s later was 51,000 against 269,000. That cell held on our own machine, and missed there.
+
+One cell is still worse than on 709bc6a5. With the builder held and Harrowgate away for 90 s, payments were back in 70 s. No node knows of an expiry then, so all 180,000 are accepted, and must be refused.
+The other 16 misses are all of 90 s. In eleven the log or the rpc node was away, so the pile forms where no node can answer it. In the other five a held verifier has 90 s of accepted payments to go through.
+
+**The worst is a held verifier with deadlines, after the rpc node's outage.** The pile of 180,000 is accepted within seconds, and the verifier needs a minute for it, so all of it misses. Nothing was paid for the 70 s of load that followed, which broke the part of P13 that says that the chain pays again.
+The failed design had a limit for that: a line let in only what the chain had shown that it could commit in time. It was never tried by itself.
+
 ## What is left
 
 After 90 s without the log, the backlog of 215,000 was gone in 40 s, but 107,000 of it was refused. Those are accepted out of order, or behind a bad leg that takes its sender's later payments with it.
