@@ -12,4 +12,6 @@ A node that turned wallets away before they signed reported nothing at all.
 **The fix.** A stall or an expiry that comes back within 10 s stands until it has stayed away for 10 s. A single stall still ends with its first good block, so scripts that wait for `status` lose no time.
 An rpc node or a front that has turned new payments away for 10 s reports `wallets_shed`, which fails `status` and raises `RefusingWallets`.
 
+In the finder's run, `status` still passed between the first spell of expiries and the second, when nothing showed yet that they would return. It then failed until they had ended.
+
 **Tests.** `a_problem_that_comes_back_at_once_stands_until_it_has_stayed_away` and `a_node_has_a_problem_once_it_has_turned_wallets_away_for_a_while`.

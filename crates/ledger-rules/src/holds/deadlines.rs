@@ -100,8 +100,14 @@ impl Ledger {
                 && UnworkableLimit::check(it.within_ms, params.timing()).is_err()
         };
         let shorter = state.and_then(|it| it.limit.shorter).filter(is_too_short);
-        (shorter.filter(|_| self.has(Fork::ProofsAwaitTheirLimit)))
-            .map_or(0, |it| (it.until_ms - self.now_ms).div_ceil(params.block_interval_ms) + 1)
+        let Some(shorter) = shorter.filter(|_| self.has(Fork::ProofsAwaitTheirLimit)) else {
+            return 0;
+        };
+        // In a stall the next block begins in the past. What is older than the limit has expired anyway.
+        let listed_ms = self.holds.list.edges().filter_map(|(_, it)| it.end_ms()).last();
+        let earliest_ms = self.now_ms.saturating_sub(shorter.within_ms);
+        let from_ms = listed_ms.map_or(self.now_ms, |ms| ms.clamp(earliest_ms, self.now_ms));
+        (shorter.until_ms - from_ms).div_ceil(params.block_interval_ms) + 1
     }
 
     fn time_to_miss_ms(&self) -> Option<u64> {

@@ -257,6 +257,24 @@ fn one_amendment_that_lengthens_the_proofs_and_the_limit_expires_nothing() {
     }
 }
 
+/// The blocks that catch up may each take a single interval of the stall.
+#[test]
+fn longer_proofs_wait_for_the_blocks_of_a_stall_too() {
+    let [soon, late] = [1_000, 7_000].map(|stalled_ms| {
+        let mut payers = Payers::with_proofs(5_000, 20_000);
+        payers.pay_for(10_000);
+        let world = &mut payers.world;
+        ["builder-0", "builder-1"].into_iter().for_each(|name| kill(world, name));
+        world.run_idle(stalled_ms);
+        let values = [(Parameter::LongestProofMs, 19_000)].into();
+        let new = NewParams { values, settle_within_ms: Some(60_000), ..NewParams::default() };
+        let done = world.write(Party::Operator, Action::Amend(new.into()));
+        let Some(Done::Amended { first_block }) = done else { panic!("{done:?}") };
+        first_block
+    });
+    assert!(late >= soon + 2, "{soon} and {late}");
+}
+
 #[test]
 fn new_payments_succeed_one_proof_after_every_prover_returns() {
     let mut payers = Payers::within(40_000);
