@@ -201,6 +201,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | Entry | Summary | Overturned by |
 | --- | --- | --- |
 | [a-backlog-after-an-election](a-backlog-after-an-election.md) | A queue at the gate may also hold what its server has lately fallen short of its usual pace. |  |
+| [a-backlog-at-the-wallets](a-backlog-at-the-wallets.md) | Behind an expired backlog, a sender with open transactions is rejected and not shed, since no order of taking its resends could undo their pile. |  |
 | [a-batch-is-judged-in-order](a-batch-is-judged-in-order.md) | One function keeps a batch's order, a rejection is confirmed before anything passes it, and a shed send stops the rest. |  |
 | [a-cheaper-handshake](a-cheaper-handshake.md) | The public port uses aws-lc without P-384, tickets and ALPN. |  |
 | [a-connection-without-buffers](a-connection-without-buffers.md) | Read small, plain requests without hyper, and give it the connection at the first that is not. |  |
@@ -317,7 +318,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | --- | --- | --- |
 | [a-bench-that-flattered](a-bench-that-flattered.md) | The bench follows viem call for call, and slows a builder from outside. It has the baselines of release 0.5.0 under an overload and with a site lost. |  |
 | [a-debian-package](a-debian-package.md) | One script packs the guided binary for Debian, and restarts nothing. The dashboard's queries run against a real Prometheus. |  |
-| [a-sweep-of-outages](a-sweep-of-outages.md) | Each outage is played against nodes that have only 1.5 times the CPU that they need, since an idle node recovers from anything. |  |
+| [a-sweep-of-outages](a-sweep-of-outages.md) | Each outage is played against nodes that have only 1.5 times the CPU that they need, since an idle node recovers from anything. | [a-backlog-at-the-wallets](a-backlog-at-the-wallets.md), for the causes of the misses |
 | [checking-contract-legs](checking-contract-legs.md) | The bench plays and checks legs whose terms depend on execution. |  |
 | [checking-from-outside](checking-from-outside.md) | Which of that check's assumptions stopped holding, and what replaced them. |  |
 | [checking-release-0-4](checking-release-0-4.md) | The release's other checks, and the tests that still failed by chance. |  |
@@ -884,6 +885,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A replica's memory grew at a steady load](bugs/a-replicas-memory-grew.md)
 - [A reused nonce held up its batch](bugs/a-reused-nonce-held-up-its-batch.md)
 - [A sleeping HTTP/2 wallet held a drain](bugs/a-sleeping-http2-wallet-held-a-drain.md)
+- [A storm of resends all but shut the gate](bugs/a-storm-of-resends-shut-the-gate.md)
 - [Access lists and estimates filled an rpc node's memory](bugs/access-lists-filled-memory.md)
 - [An idle gate divided by zero](bugs/an-idle-gate-divided-by-zero.md)
 - [An outage after a raised backlog stopped rpc nodes reading the log](bugs/an-outage-after-a-raised-backlog.md)
@@ -919,6 +921,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [Traced calls and archived blocks filled an rpc node's memory](bugs/reads-that-filled-the-memory.md)
 - [Resends of busy senders never drained](bugs/resends-of-busy-senders-never-drained.md)
 - [Senders with no coin filled memory during an outage](bugs/senders-with-no-coin.md)
+- [Shed sends piled up behind expired nonces](bugs/shed-sends-piled-up-behind-expired-nonces.md)
 - [Two addresses that simulated at an old block locked others out of `eth_call`](bugs/simulations-at-an-old-block-locked-others-out.md)
 - [Unread replies had no bound](bugs/slow-reader-fills-memory.md)
 - [A slow subscriber was closed as if it read nothing](bugs/slow-subscriber-is-dropped.md)

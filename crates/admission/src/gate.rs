@@ -8,7 +8,6 @@
 //! burst. Once such a wait has been in vain, the gate is shedding, and turns all but one away at once.
 //! `journal/the-gate-when-a-site-is-lost.md` has the figures.
 
-mod gaps;
 mod lane;
 mod rate;
 mod resends;
@@ -22,15 +21,14 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
 pub(crate) use self::rate::Rate;
-pub use self::{
-    gaps::{Checked, End, Gaps, Place, Room, Turn},
-    resends::{Full, Resends},
-    shedding::FAR_SMALLER,
-    window::{Fill, Window},
-};
 use self::{
     lane::Lane,
     shedding::{Shedding, Weight},
+};
+pub use self::{
+    resends::{Called, Full, Resends},
+    shedding::FAR_SMALLER,
+    window::{Fill, Window},
 };
 use crate::Caller;
 
@@ -145,11 +143,6 @@ impl Gate {
         let state = &mut *self.state.lock();
         let is_open = state.waiting == 0 && state.inside() < state.shape.capacity / 2;
         is_open && state.room(room_ahead, LINES_DELAY, Instant::now()) > 0
-    }
-
-    /// The units that hold tickets.
-    pub fn inside(&self) -> usize {
-        self.state.lock().inside()
     }
 
     /// About how long work takes that gets in while the gate is shedding.

@@ -24,8 +24,7 @@ mod usage;
 pub use budget::{Budget, Busy, Permit, Reserve, Shape};
 pub use caller::{Caller, Client};
 pub use gate::{
-    Checked, End, FAR_SMALLER, Fill, Full, Gaps, Gate, GateShape, Place, Resends, Room, TOGETHER,
-    Ticket, Turn, Visit, Window,
+    Called, FAR_SMALLER, Fill, Full, Gate, GateShape, Resends, TOGETHER, Ticket, Visit, Window,
 };
 pub use listener::serve;
 pub use recent::Recent;

@@ -29,11 +29,6 @@ impl<K: Eq + Hash, V: Clone, const KEPT: usize> Recent<K, V, KEPT> {
         value
     }
 
-    pub fn remove(&mut self, key: &K) {
-        self.newer.remove(key);
-        self.older.remove(key);
-    }
-
     pub fn insert(&mut self, key: K, value: V) {
         self.newer.insert(key, value);
         if self.newer.len() == KEPT {

@@ -198,7 +198,7 @@ impl Node {
             (self.caller.client, Vec::from_iter(sends.iter().map(|it| it.0 ^ node)));
         let has_line = self.resends.has_line(client);
         let has_room = self.gate.has_spare_room(self.room_ahead());
-        let call = || self.resends.call(client, &hashes, has_room);
+        let call = || self.resends.call(client, &hashes, has_room).count;
         let called = if has_line { call() } else { sends.len() };
         let taken = self.send(&sends[..called]).await;
         if taken == sends.len() {

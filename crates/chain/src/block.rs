@@ -127,11 +127,6 @@ impl Block {
         self.cross_block.is_tombstoned(tx.sender, tx.nonce, tx.hash)
     }
 
-    /// Whether a transaction with this nonce was refused, and the nonce is still unspent.
-    pub fn has_refused(&self, sender: Address, nonce: u64) -> bool {
-        self.cross_block.has_refused(sender, nonce)
-    }
-
     pub fn price_floor(&self, sender: Address) -> Option<PriceFloor> {
         self.cross_block.price_floor(sender)
     }

@@ -382,10 +382,6 @@ impl Backend for Remote {
         Ok(most.cloned().unwrap_or(Ok(usize::MAX))?)
     }
 
-    fn room_in_time(&self) -> Option<usize> {
-        self.0.nodes.read().chosen().map(|node| node.condition.room_in_time).max()?
-    }
-
     fn note_shed(&self, distance: Duration) {
         *self.0.shed.lock() = Some((Instant::now(), distance));
     }

@@ -26,7 +26,7 @@ use std::{
 
 use alloy_primitives::Bytes;
 use futures::{StreamExt, stream};
-use kestrel_admission::{FAR_SMALLER, Gaps, Gate, Place, Request, Resends, TOGETHER};
+use kestrel_admission::{FAR_SMALLER, Gate, Request, Resends, TOGETHER};
 use kestrel_crypto::keccak_each;
 use kestrel_node::{Health, Node, data_dir::DataIdentity};
 use kestrel_protocol::{Role, TxHash};
@@ -39,7 +39,7 @@ use kestrel_rpc_types::{
 use tokio::time::{sleep_until, timeout_at};
 
 use self::{
-    append::Appender, batch::Batch, checker::Checker, pace::RejectionPace,
+    append::Appender, batch::Batch, checker::Checker, line::Gaps, pace::RejectionPace,
     senders_head::SendersHead,
 };
 use crate::beginning::Newcomers;
@@ -61,7 +61,6 @@ pub struct Admission {
     health: Health,
     gate: Arc<Gate>,
     resends: Resends,
-    gaps: Gaps,
     pub newcomers: Arc<Newcomers>,
     pub senders_head: SendersHead,
     pace: RejectionPace,
@@ -76,7 +75,6 @@ impl Admission {
             data: node.data.clone(),
             health: node.health.clone(),
             resends: Resends::default(),
-            gaps: Gaps::default(),
             newcomers: Newcomers::new(BEGINNING_TIME).into(),
             senders_head: SendersHead::new(backend.clone()),
             pace: RejectionPace::new(),
@@ -148,16 +146,19 @@ impl Admission {
         request: &Request,
         raws: &[Bytes],
         arrived: Instant,
-        line: Option<&[Place]>,
+        gaps: Gaps,
     ) -> Vec<Result<TxHash>> {
         let units = Vec::from_iter(raws.chunks(GROUP).map(units_of));
         let visit = self.gate.arrive(request, units.iter().sum());
-        let visit = &if line.is_some() { visit.in_line() } else { visit };
+        let visit = &if matches!(gaps, Gaps::Closing) { visit.in_line() } else { visit };
         let is_crowded = is_crowded(request, raws);
-        let sheds_early = line.is_some() || is_crowded || visit.may_follow_shed();
+        let sheds_early = match gaps {
+            Gaps::Unknown => is_crowded || visit.may_follow_shed(),
+            Gaps::Lasting => true,
+            Gaps::Closing => false,
+        };
         let deadline = arrived + SEND_TIME;
-        let batch =
-            &Batch { admission: self, request, visit, is_crowded, sheds_early, line, deadline };
+        let batch = &Batch { admission: self, request, visit, is_crowded, sheds_early, deadline };
         let mut answers = self.send_what_fits(batch, raws, &units).await;
         // A batch that is sent again whole begins with repeats. If they used its room, it would never go on.
         let mut from = 0;

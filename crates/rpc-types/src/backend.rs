@@ -125,10 +125,6 @@ pub trait Backend: Send + Sync {
     /// How many more transactions the chain can take without delay, or why it takes none at all.
     fn room(&self) -> Result<usize, Cow<'static, str>>;
 
-    /// On a chain with deadlines, how many more it has shown that it can commit in time. That says little of
-    /// a chain that has been idle, so it bounds only a backlog of resends.
-    fn room_in_time(&self) -> Option<usize>;
-
     /// Tells it that sends are being turned away, by a node whose appends take `distance`.
     fn note_shed(&self, distance: Duration);
 

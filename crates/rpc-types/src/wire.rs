@@ -227,9 +227,6 @@ pub struct Condition {
     /// Whether the log has just fallen silent, which `hears_log` shows only after an election's time.
     #[serde(default)]
     pub misses_log: bool,
-    /// The asker's share of [`Backend::room_in_time`](super::Backend::room_in_time).
-    #[serde(default)]
-    pub room_in_time: Option<usize>,
 }
 
 /// From the best node to ask to the worst.

@@ -230,20 +230,13 @@ impl Judge {
         }
     }
 
-    /// Whether an earlier nonce is missing, and none of its sender's open transactions waits for this one.
+    /// Whether its sender has too few open transactions to fill every earlier nonce.
     fn leaves_a_gap(&self, tx: &Candidate) -> bool {
         let (Tx { sender, nonce, .. }, Parts { txs, blocks, .. }) = (&tx.record, &self.parts);
-        let is_past = |open: Sender| {
-            // An entry is closed only after the head has passed it, so the head is read second.
-            let view = blocks.view();
-            let has_too_few =
-                *nonce > u64::from(open.open) + view.head().block.account(*sender).nonce;
-            // Refused ones count as open until their block commits, and their nonces must be signed again.
-            let was_refused = |nonce| view.tip().block.has_refused(*sender, nonce);
-            *nonce > open.top_nonce
-                && (has_too_few || was_refused(tx.sealed_nonce) && !was_refused(*nonce))
-        };
-        *nonce > tx.sealed_nonce && is_past(txs.open.sender(*sender).unwrap_or_default())
+        // An entry is closed only after the head has passed it, so the head is read second.
+        let open = || txs.open.sender(*sender).map_or(0, |it| u64::from(it.open));
+        *nonce > tx.sealed_nonce
+            && *nonce > open() + blocks.view().head().block.account(*sender).nonce
     }
 
     fn against(&self, tx: &Candidate, pending: &PendingAccount) -> Result<(), Rejection> {

@@ -176,10 +176,6 @@ impl Backend for Local {
         Ok(self.parts.load.room(Instant::now())?)
     }
 
-    fn room_in_time(&self) -> Option<usize> {
-        self.parts.load.room_in_time()
-    }
-
     fn note_shed(&self, distance: Duration) {
         self.parts.load.note_shed(distance, Instant::now());
     }

@@ -183,7 +183,6 @@ impl Server {
             committed_end: self.backend.committed_end(),
             hears_log: self.backend.parts.sync.progress.log_reachable(Instant::now()),
             misses_log: self.backend.parts.sync.progress.misses_log(Instant::now()),
-            room_in_time: self.backend.room_in_time().map(|room| room.div_ceil(others + 1)),
             keeps_past_state: self.keeps_past_state,
             keeps_wallet_index: self.keeps_wallet_index,
             params: self.backend.params(),

@@ -127,7 +127,7 @@ impl CrossBlockState {
 
     /// Whether a transaction of `sender` with this unspent nonce was refused. A price floor keeps only
     /// the highest nonce of the tombstones that it stands for, so it counts for every lower one too.
-    pub fn has_refused(&self, sender: Address, nonce: u64) -> bool {
+    pub(crate) fn has_refused(&self, sender: Address, nonce: u64) -> bool {
         self.tombstones.has_nonce(sender, nonce)
             || self.price_floor(sender).is_some_and(|floor| nonce <= floor.nonce)
     }

@@ -7,7 +7,7 @@ use kestrel_protocol::{Params, Position};
 use kestrel_rpc_types::status::BlockRef;
 use serde::Serialize;
 
-use crate::{read::live_block::BlockStage, throughput::Throughput};
+use crate::read::live_block::BlockStage;
 
 /// Sends are held back when this many transactions are overdue. Below it a late builder or verifier
 /// costs time only: a 90 s outage at 1,500 transactions a second leaves 135,000.
@@ -30,16 +30,10 @@ pub struct PipelineHealth {
     pub reading: Reading,
     pub blocks_discarded: u64,
     pub proofs_ordered: u64,
-    pub throughput: Throughput,
     superseded: VecDeque<BlockRef>,
 }
 
 impl PipelineHealth {
-    pub fn note(&mut self, reading: Reading) {
-        self.reading = reading;
-        self.throughput.note_backlog(reading.has_expired_backlog);
-    }
-
     pub fn supersede(&mut self, block: BlockRef) {
         self.blocks_discarded += 1;
         self.superseded.truncate(SUPERSEDED_BLOCKS - 1);

@@ -12,7 +12,6 @@ pub mod parts;
 mod payments;
 pub mod read;
 pub mod sync;
-pub mod throughput;
 pub mod watchers;
 pub mod workers;
 

@@ -85,17 +85,6 @@ impl Load {
         }
     }
 
-    /// How many more transactions a chain with deadlines has shown that it can commit in time. Verifiers show
-    /// that they lag only after a proof, which is too late for a backlog that comes all at once.
-    pub fn room_in_time(&self) -> Option<usize> {
-        let (params, pipeline) = (self.txs.blocks.params(), self.pipeline.lock());
-        let within_ms = pipeline.reading.settle_within_ms?;
-        let uncommitted = self.progress.log_end().0.saturating_sub(self.progress.heartbeat().end.0);
-        let most = pipeline.throughput.most_in_time(&params, within_ms);
-        // The judge then sheds new sends, and still answers the others.
-        (!pipeline.reading.has_expired_backlog).then_some(most.saturating_sub(uncommitted) as usize)
-    }
-
     /// While it has, no new send is taken. Copies and rejections are still answered, so the gate stays open.
     pub fn has_expired_backlog(&self) -> bool {
         self.pipeline.lock().reading.has_expired_backlog

@@ -68,6 +68,14 @@ pub enum Full {
     Ahead,
 }
 
+/// What a line makes of a request.
+pub struct Called {
+    /// How many of its first sends go on to the gate.
+    pub count: usize,
+    /// Whether one of those is a resend. The nonces before it are then on their way too.
+    pub has_resend: bool,
+}
+
 impl Default for Resends {
     fn default() -> Self {
         Self { began: Instant::now(), keys: RandomState::new(), state: Mutex::default() }
@@ -87,8 +95,8 @@ impl Resends {
         })
     }
 
-    /// How many of a request's first sends go on to the gate, for a client that [has a line](Self::has_line).
-    pub fn call(&self, client: Client, hashes: &[B256], has_spare_room: bool) -> usize {
+    /// For a client that [has a line](Self::has_line).
+    pub fn call(&self, client: Client, hashes: &[B256], has_spare_room: bool) -> Called {
         let (keys, now_s) = (self.keys_of(client, hashes), self.began.elapsed().as_secs_f64());
         let State { first_shed, lines } = &mut *self.state.lock();
         let mut line = lines.get(&client).unwrap_or_default();
@@ -100,7 +108,7 @@ impl Resends {
             line.bar.0 += PULL.as_secs_f64() * unknown as f64;
             lines.insert(client, line);
         }
-        count
+        Called { count, has_resend: firsts.iter().flatten().any(|first| *first <= bar) }
     }
 
     /// Takes the sends of a request that were shed. `full` if one had passed the line, and found no room.
@@ -182,7 +190,7 @@ mod tests {
             let mut room = if step < outage_s * STEPS_PER_S { 0 } else { 2 * NEW_PER_STEP };
             requests.retain(|(hashes, number)| {
                 let has_line = resends.has_line(client);
-                let is_called = !has_line || resends.call(client, hashes, room > 0) > 0;
+                let is_called = !has_line || resends.call(client, hashes, room > 0).count > 0;
                 if is_called && room > 0 {
                     (room, taken[*number]) = (room - 1, Some(step));
                 } else {
@@ -224,7 +232,7 @@ mod tests {
         sleep(Duration::from_secs(5) + STEP).await;
         resends.note_shed(own, &hashes, None);
         assert!(resends.has_line(own) && !resends.has_line(other));
-        assert_eq!(resends.call(own, &[10_000, 0, 10_001].map(hash), false), 2);
+        assert_eq!(resends.call(own, &[10_000, 0, 10_001].map(hash), false).count, 2);
         sleep(Duration::from_secs(5)).await;
         assert!(!resends.has_line(own));
     }

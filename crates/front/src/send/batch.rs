@@ -16,7 +16,7 @@ use futures::{
     future::join_all,
     stream::{BoxStream, FuturesOrdered},
 };
-use kestrel_admission::{Permit, Place, Request, SHEDDING_LASTS, Ticket, Visit};
+use kestrel_admission::{Permit, Request, SHEDDING_LASTS, Ticket, Visit};
 use kestrel_protocol::{TxHash, batch::PackedTxs};
 use kestrel_rpc_types::{
     backend::Counted,
@@ -46,8 +46,6 @@ pub struct Batch<'a> {
     pub is_crowded: bool,
     /// Whether a missing nonce may be one that this node has just shed, so that nothing is taken behind it.
     pub sheds_early: bool,
-    /// If its client has a line, the sends that were left out of it because they are known to be early.
-    pub line: Option<&'a [Place]>,
     /// Whatever is undecided by then is in doubt.
     pub deadline: Instant,
 }
@@ -74,24 +72,13 @@ impl<'a> Batch<'a> {
     pub async fn admit(&self, raws: &'a [Bytes], ticket: Ticket, turn: Permit) -> Group<'a> {
         let checks = self.in_time(self.admission.checker.check(raws, turn)).await.flatten();
         let mut group = Group { raws, checks, counted: None, ticket: Some(ticket) };
-        let (mut called, mut others): (Vec<_>, _) =
-            group.cases().partition(|it| self.is_called(it));
-        let admit = |is_crowded| Step::Admit { is_crowded };
-        let (some, more) = tokio::join!(
-            self.ask(admit(false), &mut called, self.deadline),
-            self.ask(admit(self.sheds_early), &mut others, self.deadline),
-        );
-        group.counted = together([some, more].into_iter());
+        let step = Step::Admit { is_crowded: self.sheds_early };
+        group.counted = self.ask(step, &mut Vec::from_iter(group.cases()), self.deadline).await;
         // A batch is answered whole. If one slow answer held it up, all would be sent again.
         for case in group.cases().filter(|it| it.may_be_rejected() && self.puts_off(it)) {
             case.verdict = Verdict::Shed(Shed::Unjudged);
         }
         group
-    }
-
-    fn is_called(&self, Case { tx, .. }: &Case) -> bool {
-        let place = (tx.record.sender, tx.record.nonce);
-        self.line.is_some() && self.admission.gaps.is_called(self.request.client, place)
     }
 
     /// Whether an undecided send is shed. That stops its batch, whose resends keep their caller crowded.
@@ -103,8 +90,7 @@ impl<'a> Batch<'a> {
 
     /// Gives one answer for each send, in order.
     pub async fn decide(&self, admitted: BoxStream<'_, Vec<Group<'a>>>) -> Vec<Result<TxHash>> {
-        let mut admitted = admitted.fuse();
-        let mut order = self.line.map_or_else(|| Order::new(self.sheds_early), Order::in_line);
+        let (mut admitted, mut order) = (admitted.fuse(), Order::new(self.sheds_early));
         let (mut gathered, mut answers) = (Vec::new(), Vec::new());
         let (mut stepping, mut finishing) = (FuturesOrdered::new(), FuturesOrdered::new());
         let (mut is_slow, mut has_unchecked, mut appends) = (false, false, 0);
@@ -193,9 +179,6 @@ impl<'a> Batch<'a> {
             Box::pin(self.judge_afresh(&mut left, most.min(self.deadline))).await;
         }
         let Some(checks) = group.checks else { return all_in_doubt(group.raws) };
-        if self.line.is_some() {
-            self.admission.note_checked(self.request, checks.iter().flatten());
-        }
         checks.into_iter().map(|case| case?.answer()).collect()
     }
 

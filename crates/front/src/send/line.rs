@@ -3,11 +3,11 @@
 use std::time::{Duration, Instant};
 
 use alloy_primitives::Bytes;
-use kestrel_admission::{Checked, End, Full, Request, Room, Turn};
+use kestrel_admission::{Called, Full, Request};
 use kestrel_crypto::keccak_each;
 use kestrel_protocol::TxHash;
 use kestrel_rpc_types::{
-    case::{Case, GROUP, Verdict},
+    case::GROUP,
     error::{Error, Result, Shed},
 };
 use tokio::time::sleep_until;
@@ -20,6 +20,16 @@ const IN_LINE: &str = "this client's older sends must come first";
 /// only the gate has shed, then come more often than these.
 const SLOW_ANSWER: Duration = Duration::from_millis(1_500);
 
+/// What is known of the nonces that are missing before a request's sends.
+#[derive(Clone, Copy)]
+pub enum Gaps {
+    Unknown,
+    /// They wait in the client's line, so a send that is taken behind one would only be refused.
+    Lasting,
+    /// The line has called them too, so they come with the client's next resends.
+    Closing,
+}
+
 impl Admission {
     pub(super) async fn send_in_line(
         &self,
@@ -30,7 +40,7 @@ impl Admission {
         if self.resends.has_line(request.client) {
             return Box::pin(self.send_oldest(request, raws, arrived)).await;
         }
-        let answers = self.send_in_groups(request, raws, arrived, None).await;
+        let answers = self.send_in_groups(request, raws, arrived, Gaps::Unknown).await;
         if let shed @ [_, ..] = &shed_among(&answers)[..] {
             self.resends.note_shed(request.client, shed, None);
         }
@@ -44,73 +54,29 @@ impl Admission {
         arrived: Instant,
     ) -> Vec<Result<TxHash>> {
         let hashes = keccak_each(raws);
-        let turns = self.gaps.turns(request.client, &hashes);
-        let (mut due, mut early) = (Vec::new(), Vec::new());
-        for (index, turn) in turns.iter().enumerate() {
-            match turn {
-                Turn::Early(place) => early.push(*place),
-                _ => due.push(index),
-            }
-        }
-        let due_hashes = Vec::from_iter(due.iter().map(|index| hashes[*index]));
-        let room = self.room();
-        let old =
-            self.resends.call(request.client, &due_hashes, !room.is_gate_full && room.in_time > 0);
-        let called = due.iter().rposition(|index| turns[*index] == Turn::Called);
-        // Another user at the client's address does not wait in its line.
-        if is_crowded(request, raws) {
-            due.truncate(old.min(room.in_time).max(called.map_or(0, |last| last + 1)));
-        }
-        let due_raws = Vec::from_iter(due.iter().map(|index| raws[*index].clone()));
-        let judged = self.send_in_groups(request, &due_raws, arrived, Some(&early)).await;
-        let full =
-            judged.iter().find_map(what_was_full).or((old > due.len()).then_some(Full::Ahead));
-        let mut judged = due.iter().zip(judged).peekable();
-        let answer = |(index, (hash, turn)): (usize, (&TxHash, &Turn))| match (
-            judged.next_if(|it| *it.0 == index),
-            turn,
-        ) {
-            (Some((_, answer)), _) => answer,
-            (None, Turn::Early(_)) => Err(Error::Overloaded(*hash, Shed::Early)),
-            (None, _) => Err(Error::Overloaded(*hash, Shed::NoRoom(IN_LINE.into()))),
+        let has_room = self.backend.room().is_ok_and(|ahead| self.gate.has_spare_room(ahead));
+        let Called { count, has_resend } = self.resends.call(request.client, &hashes, has_room);
+        let gaps = match (has_resend, count < raws.len()) {
+            (true, _) => Gaps::Closing,
+            (false, true) => Gaps::Lasting,
+            (false, false) => Gaps::Unknown,
         };
-        let answers = Vec::from_iter(hashes.iter().zip(&turns).enumerate().map(answer));
+        // Another user at the client's address does not wait in its line.
+        let count = if is_crowded(request, raws) { count } else { raws.len() };
+        let mut answers = self.send_in_groups(request, &raws[..count], arrived, gaps).await;
+        let full = answers.iter().find_map(what_was_full);
+        let waits = |hash: &TxHash| Err(Error::Overloaded(*hash, Shed::NoRoom(IN_LINE.into())));
+        answers.extend(hashes[count..].iter().map(waits));
         if let shed @ [_, ..] = &shed_among(&answers)[..] {
             self.resends.note_shed(request.client, shed, full);
         }
-        if raws.len() - due.len() > GROUP {
+        if raws.len() - count > GROUP {
             sleep_until((arrived + SLOW_ANSWER).into()).await;
         }
-        if full.is_some() || due.len() < raws.len() {
+        if full.is_some() || count < raws.len() {
             request.note_shed(units_of(raws));
         }
         answers
-    }
-
-    /// Tells the line what has become of some sends, which may call their senders' later ones.
-    pub(super) fn note_checked<'a>(
-        &self,
-        request: &Request,
-        cases: impl Iterator<Item = &'a Case>,
-    ) {
-        let checked = |Case { tx, verdict, .. }: &Case| {
-            let end = match verdict {
-                Verdict::Accepted => End::Accepted,
-                Verdict::Shed(Shed::Early) => End::Early,
-                Verdict::Shed(_) => End::Shed,
-                Verdict::Known(_) | Verdict::Rejected(_) => End::Answered,
-                _ => return None,
-            };
-            let (hash, place) = (tx.record.hash, (tx.record.sender, tx.record.nonce));
-            Some(Checked { hash, place, unrun_from: tx.sealed_nonce, end })
-        };
-        self.gaps.note(request.client, cases.filter_map(checked), self.room());
-    }
-
-    fn room(&self) -> Room {
-        let has_room = self.backend.room().is_ok_and(|ahead| self.gate.has_spare_room(ahead));
-        let in_time = self.backend.room_in_time().map(|it| it.saturating_sub(self.gate.inside()));
-        Room { in_time: in_time.unwrap_or(usize::MAX), is_gate_full: !has_room }
     }
 }
 

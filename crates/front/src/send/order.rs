@@ -9,8 +9,7 @@
 
 use std::ops::Range;
 
-use alloy_primitives::{Address, map::AddressMap};
-use kestrel_admission::Place;
+use alloy_primitives::map::{AddressMap, AddressSet};
 use kestrel_rpc_types::{
     case::{Case, Verdict},
     error::Shed,
@@ -28,10 +27,7 @@ pub struct Order {
     sheds_early: bool,
     /// Each sender's lowest nonce that was shed as early.
     early: AddressMap<u64>,
-    /// Its highest that was taken.
-    taken: AddressMap<u64>,
-    /// Whether the batch mixes a line's resends. Most of its senders then have early ones, far past any that is taken.
-    is_in_line: bool,
+    taken: AddressSet,
 }
 
 #[derive(Debug, PartialEq)]
@@ -47,18 +43,6 @@ pub enum Next {
 impl Order {
     pub fn new(sheds_early: bool) -> Self {
         Self { sheds_early, ..Self::default() }
-    }
-
-    /// For a batch that the `early` sends were left out of.
-    pub fn in_line(early: &[Place]) -> Self {
-        let mut order = Self { is_in_line: true, ..Self::new(true) };
-        early.iter().for_each(|(sender, nonce)| order.note_early(*sender, *nonce));
-        order
-    }
-
-    fn note_early(&mut self, sender: Address, nonce: u64) {
-        let lowest = self.early.entry(sender).or_insert(nonce);
-        *lowest = nonce.min(*lowest);
     }
 
     /// Call it with the same cases after each step, until it is done with them.
@@ -108,20 +92,20 @@ impl Order {
             case.verdict = Verdict::Shed(Shed::Early);
         }
         match &case.verdict {
-            Verdict::Shed(Shed::Early) => self.note_early(sender, nonce),
+            Verdict::Shed(Shed::Early) => {
+                let lowest = self.early.entry(sender).or_insert(nonce);
+                *lowest = nonce.min(*lowest);
+            }
             _ if has_spent_nonce(case) => {}
             Verdict::Shed(_) => self.stopped = Some(Verdict::Shed(Shed::Behind)),
             Verdict::InDoubt => self.stopped = Some(Verdict::InDoubt),
             Verdict::Passes | Verdict::Accepted if self.sheds_early => {
-                let highest = self.taken.entry(sender).or_insert(nonce);
-                *highest = nonce.max(*highest);
+                _ = self.taken.insert(sender)
             }
             _ => {}
         }
         // The batch itself may have brought the missing nonces, and then that send could have run.
-        if let (Some(early), Some(taken)) = (self.early.get(&sender), self.taken.get(&sender))
-            && (!self.is_in_line || taken.saturating_add(1) >= *early)
-        {
+        if self.early.contains_key(&sender) && self.taken.contains(&sender) {
             self.stopped.get_or_insert(Verdict::Shed(Shed::Behind));
         }
     }

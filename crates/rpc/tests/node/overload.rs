@@ -149,13 +149,10 @@ async fn a_large_backlog_of_resends_is_taken_in_any_order_and_passes_no_send_of_
     let batch = Vec::from_iter([&first].into_iter().chain(&backlog));
     until(async || {
         let answers = send_batch(&rpc, &batch).await;
-        let is_missing = |tx: &SignedTx| !world.stores().has(tx.hash);
-        let could_run = |(_, answer): &(_, _)| !says(answer, "earlier nonces must come first");
-        let in_place = batch.iter().zip(answers).filter(could_run);
-        let are_missing = Vec::from_iter(in_place.map(|(tx, _)| is_missing(tx)));
+        assert!(!answers.iter().any(|it| says(it, "earlier nonces must come first")));
+        let are_missing = Vec::from_iter(batch.iter().map(|tx| !world.stores().has(tx.hash)));
         assert!(are_missing.is_sorted(), "a send has passed an earlier one of its batch");
-        world.finalize(&rpc).await;
-        !batch.iter().any(|tx| is_missing(tx))
+        !are_missing[backlog.len()]
     })
     .await;
 
@@ -168,37 +165,6 @@ async fn a_large_backlog_of_resends_is_taken_in_any_order_and_passes_no_send_of_
         txs.retain(|tx| !world.stores().has(tx.hash));
         unsent.replace((next + 2_000, txs));
         answers.last().unwrap().is_ok()
-    })
-    .await;
-}
-
-/// The missing nonces stand for payments that have expired, and that their wallet has yet to sign again.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_backlog_of_resends_waits_for_missing_nonces_and_does_not_keep_those_waiting() {
-    let (world, rpc) = World::start().await;
-    fall_behind(&world, &rpc, &bob().pay(0, PAYEE, 1)).await;
-    let wallet = alice();
-    let pay = |nonce| wallet.pay(nonce, PAYEE, 1);
-    let (missing, backlog) = (Vec::from_iter((0..8).map(pay)), (8..5_000).rev().map(pay));
-    let backlog = Vec::from_iter(backlog);
-    let batch = Vec::from_iter(&backlog);
-    for _ in 0..3 {
-        send_batch(&rpc, &batch).await;
-    }
-    world.stores().feed_stops_at = None;
-    until(async || {
-        let answers = send_batch(&rpc, &batch).await;
-        !answers.iter().any(|it| it.as_ref().is_err_and(|it| !it.to_string().contains("nonces")))
-    })
-    .await;
-    let taken = || backlog.iter().filter(|tx| world.stores().has(tx.hash)).count();
-    assert_eq!(taken(), 0, "they would only be refused");
-
-    until(async || {
-        let all = missing.iter().chain(&backlog).filter(|tx| !world.stores().has(tx.hash));
-        send_batch(&rpc, &Vec::from_iter(all)).await;
-        world.finalize(&rpc).await;
-        taken() == backlog.len()
     })
     .await;
 }

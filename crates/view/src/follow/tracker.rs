@@ -36,7 +36,6 @@ use crate::{
         view::View,
     },
     sync::SyncState,
-    throughput::Commit,
     watchers::{Change, Occasion, Watchers},
 };
 
@@ -277,11 +276,6 @@ impl Tracker {
         });
         self.watchers.publish(Stage::Refused, refused);
         self.moved_at = Instant::now();
-        if let Some(manifest) = block.manifest.v2() {
-            let commit =
-                Commit { at: self.moved_at, end_ms: manifest.end_ms, paid: block.txs.len() as u64 };
-            self.load.pipeline.lock().throughput.note(commit, &block.params);
-        }
         Ok(live)
     }
 
@@ -324,7 +318,7 @@ impl Tracker {
         self.backoff.watch(refusing as u64 + self.txs.open.extra_weight());
         let is_idle = self.txs.open.is_empty() && !reading.is_stalled(&self.blocks.params());
         let reading = Reading { is_idle, ..reading };
-        self.load.pipeline.lock().note(reading);
+        self.load.pipeline.lock().reading = reading;
         if std::mem::replace(&mut self.harrowgate_reachable, reading.harrowgate_reachable)
             != reading.harrowgate_reachable
         {
