@@ -33,6 +33,9 @@ const MAX_MARKS: usize = 1_024;
 /// A wall clock that is further than this from Harrowgate's time has leapt.
 const LEAP_MS: u64 = 60_000;
 
+/// Harrowgate's time loses less than one part in this many against any machine's monotonic clock.
+const SLOWEST_PACE: u64 = 50;
+
 /// So many waits of 2 s still end before viem gives up on a call.
 const CATCH_UP_ROUNDS: usize = 4;
 
@@ -56,6 +59,8 @@ struct Heard {
     /// When it last heard from the log after an absence.
     returned_at: Option<Instant>,
     heartbeat: Option<(Heartbeat, Instant)>,
+    /// The least that Harrowgate's time can have been when that heartbeat was heard.
+    least_ms: u64,
 }
 
 impl Heard {
@@ -156,6 +161,13 @@ impl Progress {
 
     pub fn heard_harrowgate(&self, heartbeat: Heartbeat, now: Instant) {
         let mut heard = self.heard.lock();
+        // A heartbeat may have waited out a pause of this node, or its catching up.
+        let last = heard.heartbeat.filter(|(last, _)| last.recovery() == heartbeat.recovery());
+        let by_last = last.map_or(0, |(_, at)| {
+            let passed_ms = now.saturating_duration_since(at).as_millis() as u64;
+            heard.least_ms + passed_ms - passed_ms.div_ceil(SLOWEST_PACE)
+        });
+        heard.least_ms = by_last.max(heartbeat.time_ms);
         let newest = match heard.heartbeat {
             Some((earlier, _)) if earlier.number > heartbeat.number => earlier,
             _ => heartbeat,
@@ -171,16 +183,16 @@ impl Progress {
     /// The time to show beside the groups' times. It is this machine's, which a node that is behind
     /// still has right, unless that has leapt away from Harrowgate's.
     pub fn unix_ms(&self) -> u64 {
-        let (wall_ms, theirs_ms) = (kestrel_net::unix_ms(), self.harrowgate_ms());
-        if theirs_ms.abs_diff(wall_ms) > LEAP_MS { theirs_ms } else { wall_ms }
+        let (wall_ms, heard) = (kestrel_net::unix_ms(), self.heard.lock().heartbeat);
+        let theirs_ms = heard.map(|(beat, at)| beat.time_ms + at.elapsed().as_millis() as u64);
+        theirs_ms.filter(|theirs_ms| theirs_ms.abs_diff(wall_ms) > LEAP_MS).unwrap_or(wall_ms)
     }
 
-    /// The time of Harrowgate's last heartbeat, and the time since. Before the first it is this machine's.
+    /// Harrowgate's time by its heartbeats, and the time since. Before the first it is this machine's.
     pub fn harrowgate_ms(&self) -> u64 {
-        let heard = self.heard.lock().heartbeat;
-        heard.map_or_else(kestrel_net::unix_ms, |(beat, at)| {
-            beat.time_ms + at.elapsed().as_millis() as u64
-        })
+        let heard = self.heard.lock();
+        let now = |(_, at): (_, Instant)| heard.least_ms + at.elapsed().as_millis() as u64;
+        heard.heartbeat.map_or_else(kestrel_net::unix_ms, now)
     }
 
     pub fn lag(&self, now: Instant) -> Duration {
@@ -303,6 +315,21 @@ mod tests {
             progress.heard_harrowgate(heartbeat, Instant::now());
             assert!((expected_ms..expected_ms + LEAP_MS).contains(&progress.unix_ms()));
         }
+    }
+
+    #[test]
+    fn a_heartbeat_that_is_read_late_does_not_take_harrowgates_time_back() {
+        let (progress, start) = (Progress::new(Position(0)), Instant::now());
+        let time_after = |seconds: u32, time_ms, forced_s| {
+            let heartbeat = Heartbeat { time_ms, forced_s, ..Heartbeat::default() };
+            progress.heard_harrowgate(heartbeat, start + seconds * SECOND);
+            progress.harrowgate_ms()
+        };
+        time_after(100, 1_000_000, 0);
+        assert_eq!(time_after(400, 1_000_100, 0), 1_294_000, "after a pause");
+        assert_eq!(time_after(400, 1_300_000, 0), 1_300_000);
+        assert_eq!(time_after(500, 1_399_000, 0), 1_399_000, "its time is being slewed");
+        assert_eq!(time_after(500, 7, 1), 7, "another history");
     }
 
     #[test]
