@@ -351,7 +351,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | Entry | Summary | Overturned by |
 | --- | --- | --- |
 | [a-bench-of-a-hundred-million-wallets](a-bench-of-a-hundred-million-wallets.md) | Addresses in batches, balances of the touched wallets, and PSS. |  |
-| [a-lost-site-at-a-high-rate](a-lost-site-at-a-high-rate.md) | On 28 machines, losing the leaders' site at 100,000 a second went from +19 s to under +1.8 s with nothing shed. At 150,000 it went from +94 s to +2.7 and +8.1 s, which misses the target. |  |
+| [a-lost-site-at-a-high-rate](a-lost-site-at-a-high-rate.md) | On 28 machines, losing the leaders' site at 100,000 a second went from +19 s to under +1.8 s with nothing shed. At 150,000 it went from +94 s to between +2.7 and +10.5 s, which misses the target. |  |
 | [a-nation-on-many-machines](a-nation-on-many-machines.md) | A hundred million wallets at three sites, and why wrong predictions limit the rate at a distance. |  |
 | [baseline](baseline.md) | The first complete version, against which later ones are timed. |  |
 | [fifty-thousand-on-one-machine](fifty-thousand-on-one-machine.md) | Why 50,000 transactions a second were first missed on one machine. | The design that it proposed: [hold-list](hold-list.md) |

@@ -1,7 +1,7 @@
 # A lost site at a high rate
 
 - **Topic:** Measurements
-- **Summary:** On 28 machines, losing the leaders' site at 100,000 a second went from +19 s to under +1.8 s with nothing shed. At 150,000 it went from +94 s to +2.7 and +8.1 s, which misses the target.
+- **Summary:** On 28 machines, losing the leaders' site at 100,000 a second went from +19 s to under +1.8 s with nothing shed. At 150,000 it went from +94 s to between +2.7 and +10.5 s, which misses the target.
 
 **The questions,** written before any machine was started. One machine cannot answer them: it has too few cores for these rates, and its injector delays messages above TCP, so a cold connection costs nothing there.
 
@@ -112,7 +112,7 @@ At 100,000 a second the p99 was 17.3 s while calm, 18.1 and 18.5 s in the 10 s f
 
 1. **A returning site catches up through the replica that feeds the lead builder.** In the last run, the one follower of the log at west had eight subscribers, and both of east's replicas chose it for their copies of 1.4 GB. It sent 360 MB a second while its host took half of its cores.
    The lead's feed fell from 25 MB a second to between 6 and 18. It left that source twice and evidently came back, and sealed one block 5.3 s after its end. The copies took 38 and 40 s.
-   Next we would serve feeds at the log's end before any catching up, and let the lead read from the leader when its source is slow.
+   The lead [now reads from the leader](#after-the-followers-fix) when its source is slow. Next we would serve feeds at the log's end before any catching up.
 2. **One proof began 2 s late** in that run, for the first block after the cut. Eight of the 20 provers were gone. We did not establish whether none was free, or the new leader first tried a lost one.
 3. **The backlog's drain needs spare cores.** After a pause of 1 s the survivors take up to twice the rate for a second. In the run at +2.71 s, one rpc node had lost up to 2 cores to its host. It had about half a core idle for 7 s, and shed the 8,856 sends.
 4. **The ledger still elected its far replica** in that run, which adds about 0.2 s to every block.
@@ -124,6 +124,23 @@ We did not try a higher rate with a site lost, or repeat 200,000 a second at one
 
 **The question,** written before the machines were started: does a builder that [no longer goes back to a slow replica](bugs/a-follower-raced-back-to-a-slow-replica.md) keep its blocks on time while the lost site returns, at 150,000 a second?
 The same machines then play [the sweep of outages](a-sweep-of-outages.md) again, to show whether the 14 cells that had become worse now hold. One machine would need four hours for that.
+
+These are three runs of one build, which was `7ddb0b10` with the changes that became `c5b0a0c9` and `25c51e6f`, with patient wallets. Every closing check passed. The hosts took far more CPU than before, so **the runs cannot show the fix's own gain**, and the old build was not run beside them.
+
+| Run | In the first 10 s | At the cut | While east was lost | After the return | Shed | Cores that hosts took, in all |
+| --- | --- | --- | --- | --- | --- | --- |
+| `e7defb61`, as above | +0.37 s | +3.21 s | +0.94 s | +8.08 s | 0.5% | About 5 |
+| First | +0.40 s | +1.65 s | +2.76 s | +2.32 s | 1.0% | About 11 |
+| Second | +4.48 s | +10.52 s | +6.21 s | +7.51 s | 8.8% | About 21 |
+| Third | +0.51 s | +2.74 s | +1.66 s | +2.77 s | 1.1% | About 14 |
+
+The last column sums the averages of the machines that lost over 0.4 cores. So the target is still **missed**.
+
+- In the second run, rpc nodes and a builder lost up to five of their eight cores, and sends were shed before any cut.
+- In the first, north's log replica lost four of its six cores 20 s into the cut. Both of north's rpc nodes left it for west, and then got about a third of the log's rate for 5 s before they caught up. Feeds between sites are not kept warm, which is the likely cause.
+- Edits still took 1.4 to 1.9 s at p99 after the return in the two better runs, and up to 24 s in the second.
+
+The three runs and the sweep took 40 minutes and 124 core-hours.
 
 ## What we got wrong
 
