@@ -290,9 +290,11 @@ impl Rpc {
     }
 
     /// Waits until only the history has the finalized transactions.
+    /// Final transactions count against their senders until the history has them. A node is idle only then.
     pub async fn wait_until_none_is_open(&self) {
-        self.wait_for("kestrel_getPipeline", json!([]), |it| it["openTransactions"] == hex(0))
-            .await;
+        let has_let_go = |it: &Value| it["waitingFor"] == "transactions" || it["stalled"] == true;
+        let is_done = |it: &Value| it["openTransactions"] == hex(0) && has_let_go(it);
+        self.wait_for("kestrel_getPipeline", json!([]), is_done).await;
     }
 
     pub async fn pending_nonce(&self, wallet: Wallet) -> Value {
