@@ -25,4 +25,6 @@ The rule is off once a block that had ended has missed, until one commits on tim
 A late block must now be executed and proved within a margin of between half an interval and the usual grace. If it is not, it misses, and the stall costs what a longer one would.
 So on a chain whose execution is busy, a stall in the last third of the slack can expire more than it did. By arithmetic, with 15 s proofs and 40 s to settle, a stall of 21 s needs execution to be under a fifth busy. The reference load takes about 1%.
 
+Half an interval was too little for short blocks. A model that tested the rule had blocks of 500 ms and a round trip of 400 ms. A stall just within the slack then missed, and expired 159 to 213 payments where the old rule expired 23 to 30. So the margin is at least 1 s.
+
 A stall of the builders in the slack's last half interval can still expire payments, if it began at the end of a block. So can any other stall there, by its round trips. No block can do without that time, so the manual now gives the slack less half an interval.

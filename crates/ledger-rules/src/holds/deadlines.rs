@@ -24,6 +24,8 @@ use crate::{CommandError, Ledger, tables::ROOT};
 const ROW: &[u8] = b"deadlines";
 /// The usual grace is the slack over this. The rest lets queued and deferred transactions wait.
 const GRACES_IN_SLACK: u64 = 3;
+/// However short the interval, a late block needs this for its round trips to Harrowgate.
+const LEAST_GRACE_MS: u64 = 1_000;
 /// After so many misses, proofs are taken to be slow, and get the whole slack.
 const MISSES_FOR_WHOLE_SLACK: u32 = 2;
 
@@ -85,7 +87,7 @@ impl Ledger {
             left_ms: self.time_to_miss_ms(),
             spared_until_ms: state.spared_until_ms,
             least_grace_ms: (self.has(Fork::LateBlocksKeepTheirStart) && !is_slow && !has_backlog)
-                .then_some(params.block_interval_ms / 2),
+                .then_some(LEAST_GRACE_MS.max(params.block_interval_ms / 2)),
         })
     }
 
