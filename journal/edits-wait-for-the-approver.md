@@ -18,7 +18,7 @@ Only the third was built, so the other verdicts come from reading the code.
 We first favoured the second. But the manual tells every bank to revoke and then rejoin, so it would have stopped each such program in the middle of a disaster. The third's three objections each had an answer.
 
 - **The reply.** It shows the allocation as it is, with `awaitsApprover`. The command ID gets its result only when the edit applies, so a bank whose edits were dropped can send the same commands again.
-- **Reductions.** What is carried over always applies in full. It is set against the reductions that were held by then, so a thief's cancels nothing, and a bank's own does not apply twice.
+- **Reductions.** What is carried over always applies in full. It is set against the reductions that were held by then, so a thief's cancels nothing, and a bank's own does not apply twice. At first its result did not say how much had been carried over, and a model that tested this saw a second restore take both (2 of 2).
 - **The bound** is 4,096 for each bank, since one command applies them all. A thief can fill that, but the bank then needs the officers anyway.
 
 Protocol version 6 cannot hold edits, so the API refuses them until version 7 is active, which is the first step of a review. Version 5 has no word on tokens at all, and a revived one can revoke there until that step.

@@ -158,9 +158,10 @@ impl Ledger {
         held.carried -= covered;
         held.store(bank, id, tables);
         let left = self.book.open(id).map_or(0, |it| it.amount - it.reducing);
-        match left.min(amount - covered) {
+        let done = match left.min(amount - covered) {
             0 => self.as_it_is(id, tables),
             rest => self.edit(bank, id, Edit::Reduce(rest), tables),
-        }
+        }?;
+        Ok(if covered > 0 { Done::Redone(covered, done.into()) } else { done })
     }
 }

@@ -54,6 +54,8 @@ pub enum Done {
     /// An edit that [waits for the approver](super::held_edits), with what it is about as that is now.
     /// It is never stored.
     Held(Box<Done>),
+    /// A held reduction, of which this much had been carried over, and so was not taken again.
+    Redone(Amount, Box<Done>),
 }
 
 impl Done {
@@ -83,7 +85,7 @@ impl Done {
             | Self::BankRetired(bank) => Some(*bank),
             Self::Movement(movement, _) => movement.payer().max(movement.recipient()),
             Self::Order(_, _, done) => done.as_ref()?.newest_bank(),
-            Self::Held(unchanged) => unchanged.newest_bank(),
+            Self::Held(done) | Self::Redone(_, done) => done.newest_bank(),
             Self::TokenRotated(_)
             | Self::Rejoined(_)
             | Self::DayClosed { .. }

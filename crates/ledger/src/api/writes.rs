@@ -218,6 +218,7 @@ pub fn result(done: Done, registry: &Registry) -> Box<RawValue> {
             }
             render(&view)
         }
+        Done::Redone(_, done) => result(*done, registry),
         Done::Held(unchanged) => {
             let mut view = json!(result(*unchanged, registry));
             view["awaitsApprover"] = json!(true);

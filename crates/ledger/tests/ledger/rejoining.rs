@@ -183,6 +183,8 @@ fn a_banks_own_edits_apply_once_when_its_token_is_vouched_for_in_any_way() {
         approve(&mut world, asked);
         assert_eq!(world.allocation(reduced).amount, 4);
         assert_eq!(world.allocation(revoked).state(), State::Revoked);
+        // A later review must not count the part that was carried over twice.
+        assert!(matches!(reduction.first_outcome(&world.tables), Some(Ok(Done::Redone(4, _)))));
         assert_eq!(world.try_write(reduction), Written::Repeated);
     }
 }

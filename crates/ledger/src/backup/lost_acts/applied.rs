@@ -17,7 +17,7 @@ use kestrel_raft::{Bytes, ReadTables, Replica};
 use kestrel_retention::{RESTORE_LOSS, Segment, fetch_segment, holding};
 
 use super::edits::Allocations;
-use crate::rules::{Action, Edit, Ledger, commands_in_row, may_have_applied};
+use crate::rules::{Action, Done, Edit, Ledger, commands_in_row, may_have_applied};
 
 /// This history, as the edits of a lost one are compared with it.
 #[derive(Clone)]
@@ -134,7 +134,13 @@ impl Applied {
                     && open.contains_key(&id)
                     && !is_shared(key, &action)
                 {
-                    self.add(id, edit);
+                    match (edit, outcome) {
+                        // The record of acts has the rest.
+                        (Edit::Reduce(amount), Ok(Done::Redone(carried, _))) => {
+                            self.add(id, Edit::Reduce(amount - carried));
+                        }
+                        _ => self.add(id, edit),
+                    }
                 }
             }
         }
