@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { Connection, Payer } from "kestrel-client";
@@ -13,8 +13,8 @@ import { MISSING_ALLOCATION } from "./fixtures.ts";
 import { type Asked, failure, forward, http, result, serve } from "./proxy.ts";
 import { isFill, isSend, net, newKey, newWallet, type Library, withdraw } from "./payers.ts";
 
-/** With `firstNonce`, each new program would withhold `not paid` for a minute: see stores.test.ts. */
-const NO_FIRST_NONCE = "";
+/** A program that has just started withholds `not paid` for as long as an attempt may be on its way. */
+const brief = (payment: object) => ({ ...payment, acceptWithinMs: 3_000 });
 const late = () =>
   failure(-32003, "expired: this transaction had to be accepted before…", { reason: "expired" });
 
@@ -60,7 +60,8 @@ for (const library of ["viem", "web3"] as const) {
   });
 
   test(`${library}: a payment that is refused behind another is signed again`, async (t) => {
-    const { pay, transfer, received } = await newWallet(NO_FIRST_NONCE);
+    // With `firstNonce`, the second program would not sign behind an open nonce.
+    const { pay, transfer, received } = await newWallet("");
     const bad = withdraw("too much", await net.allocate("1"));
     let sends = 0;
     const url = await serve(t, async (asked) => {
@@ -82,6 +83,29 @@ for (const library of ["viem", "web3"] as const) {
     assert.deepEqual([sends, await received()], [3, 1]);
     assert.deepEqual(await pay(library, [bad], url), ["allocation_insufficient"]);
     assert.equal(sends, 3);
+  });
+
+  test(`${library}: so is one of a payer with \`firstNonce\`, once it has made a payment`, async (t) => {
+    const { pay, transfer, received, store } = await newWallet();
+    const bad = withdraw("too much", await net.allocate("1"));
+    let sends = 0;
+    const url = await serve(t, async (asked) => {
+      const reply = await forward(net.url, asked);
+      reply.headers.delete("kestrel-stale");
+      sends += Number(isSend(asked) && Boolean((await reply.clone().json()).result));
+      return reply;
+    });
+    const later = [bad, transfer("behind")].map((it, at) => ({ ...it, after: `${store}-${at}` }));
+    const ends = pay(library, [transfer("first"), ...later], url);
+    await eventually("the first payment", received);
+    await net.whilePaused("builder", async () => {
+      for (const [at, { after }] of later.entries()) {
+        writeFileSync(after, "");
+        await eventually("its send", () => sends === at + 2);
+      }
+    });
+    assert.deepEqual(await ends, ["paid", "allocation_insufficient", "paid"]);
+    assert.deepEqual([sends, await received()], [4, 2]);
   });
 
   test(`${library}: a fill that an overloaded node cuts short is asked for again`, async (t) => {
@@ -111,7 +135,7 @@ for (const library of ["viem", "web3"] as const) {
   });
 
   test(`${library}: an expired attempt is signed again only if it was not at fault, or if asked`, async (t) => {
-    const { pay, transfer, received } = await newWallet(NO_FIRST_NONCE);
+    const { pay, transfer, received } = await newWallet();
     /** Turns the first attempt away for `reason`, and then lets it expire. Gives each one's tip. */
     const payAfter = async (reason: string, payment: object) => {
       const [attempts, script] = [new Set<Hex>(), [failure(-32003, reason, { reason }), late()]];
@@ -127,7 +151,10 @@ for (const library of ["viem", "web3"] as const) {
       const tips = [...attempts].map((it) => parseTransaction(it).maxPriorityFeePerGas!);
       return [end, ...tips.map((tip) => tip - tips[0])];
     };
-    assert.deepEqual(await payAfter("wallet_blocked", transfer("a")), ["wallet_blocked", 0n]);
+    assert.deepEqual(await payAfter("wallet_blocked", brief(transfer("a"))), [
+      "wallet_blocked",
+      0n,
+    ]);
     assert.deepEqual(await pay(library, [transfer("a")]), ["wallet_blocked"]);
     const patient = { ...transfer("b"), renewsExpired: true };
     assert.deepEqual(await payAfter("wallet_blocked", patient), ["paid", 0n, 0n]);
@@ -136,7 +163,7 @@ for (const library of ["viem", "web3"] as const) {
   });
 
   test(`${library}: a second call does not renew an accepted attempt that has expired`, async (t) => {
-    const { start, pay, transfer, received } = await newWallet(NO_FIRST_NONCE);
+    const { start, pay, transfer, received } = await newWallet();
     let first: Hex | undefined;
     const silent = await serve(t, (asked) =>
       isSend(asked) ? ((first = asked.params[0]), "hang") : forward(net.url, asked),
@@ -150,7 +177,7 @@ for (const library of ["viem", "web3"] as const) {
         ? failure(-32003, "expired", { reason: "expired" })
         : forward(net.url, asked),
     );
-    assert.deepEqual(await pay(library, [transfer("a")], ended), ["expired"]);
+    assert.deepEqual(await pay(library, [brief(transfer("a"))], ended), ["expired"]);
     assert.equal(await received(), 0);
   });
 
@@ -188,10 +215,14 @@ for (const library of ["viem", "web3"] as const) {
   });
 
   test(`${library}: a reused ID, a failed estimate and a missing store pay nothing`, async () => {
-    const { pay, transfer, received } = await newWallet(NO_FIRST_NONCE);
+    const { pay, transfer, received } = await newWallet();
     assert.deepEqual(await pay(library, [transfer("a")]), ["paid"]);
     const bad = [transfer("a", 2), withdraw("b", MISSING_ALLOCATION), transfer("")];
-    assert.deepEqual(await pay(library, bad), ["IdReused", "allocation_missing", "TypeError"]);
+    assert.deepEqual(await pay(library, bad.map(brief)), [
+      "IdReused",
+      "allocation_missing",
+      "TypeError",
+    ]);
     const faulty = [
       { ...transfer("c"), value: `${10n ** 30n}` },
       { ...transfer("d"), to: net.cluster.gateway },
@@ -200,7 +231,7 @@ for (const library of ["viem", "web3"] as const) {
       { ...transfer("f"), reference: "two\nlines" },
     ];
     const ends = ["insufficient_funds", "reverted", "estimate_failed", "TypeError", "TypeError"];
-    assert.deepEqual(await pay(library, faulty), ends);
+    assert.deepEqual(await pay(library, faulty.map(brief)), ends);
     const missing = join(net.dir, "missing");
     assert.deepEqual(await pay(library, [transfer("a")], net.url, missing), ["FileNotFoundError"]);
     assert.equal(await received(), 1);

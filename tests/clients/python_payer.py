@@ -4,6 +4,7 @@ import json
 import os
 import sys
 import threading
+import time
 from typing import Any
 
 from eth_account import Account
@@ -16,6 +17,9 @@ payer = Payer(Connection(url, viewer=account), account, FolderStore(folder), fir
 
 
 def pay(index: int, payment: dict[str, Any]) -> None:
+    after = payment.pop("after", None)
+    while after and not os.path.exists(after):
+        time.sleep(0.05)
     payment["value"] = int(payment["value"])
     payment["timeout_s"] = payment.pop("timeoutMs", 120_000) / 1000
     payment["accept_within_s"] = payment.pop("acceptWithinMs", 60_000) / 1000
