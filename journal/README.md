@@ -367,6 +367,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 | [rate-on-dedicated-machines](rate-on-dedicated-machines.md) | With a machine for each node, one executing thread limits the rate. |  |
 | [the-highest-rate-of-one-machine](the-highest-rate-of-one-machine.md) | One machine's rate and CPU beside 0.3.0's, and the profile behind each miss. |  |
 | [the-rate-on-thirty-machines](the-rate-on-thirty-machines.md) | Parts that each carry 400,000 a second make a cluster that carries about 200,000, and why. |  |
+| [what-the-fixes-of-recoveries-cost](what-the-fixes-of-recoveries-cost.md) | At 50,000 a second, recording each call's effects and the other fixes up to `a42433f0` cost nothing that three runs could show. |  |
 
 ## Bugs
 
@@ -553,6 +554,7 @@ When a later entry overturns an earlier one, add the third line to the earlier o
 - [A large batch of sends was in doubt for ever behind a narrow link](bugs/a-large-batch-was-in-doubt-for-ever.md)
 - [A block whose legs took over 3 s to upload never committed](bugs/a-large-block-never-committed.md)
 - [A large command deposed the leader, and a large block was replicated many times](bugs/a-large-command-deposed-the-leader.md)
+- [A lead that could not commit kept the lead](bugs/a-lead-that-could-not-commit-kept-the-lead.md)
 - [A leader that names itself](bugs/a-leader-that-names-itself.md)
 - [A log leader that only the rpc nodes could not reach stopped every send](bugs/a-log-leader-out-of-reach.md)
 - [A node with a late feed was ready](bugs/a-node-with-a-late-feed-was-ready.md)
